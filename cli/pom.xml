@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.arimadb</groupId>
+    <artifactId>arimadb</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>arimadb-cli</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.arimadb</groupId>
+      <artifactId>arimadb-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.arimadb</groupId>
+      <artifactId>arimadb-worker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+  </dependencies>
+</project>

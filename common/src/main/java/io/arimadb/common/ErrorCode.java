@@ -1,0 +1,69 @@
+package io.arimadb.common;
+
+/** Stable failure codes. Each has the SQLSTATE that a client sees and a category that decides on retries. */
+public enum ErrorCode {
+    FEATURE_NOT_SUPPORTED("0A000", Category.USER),
+    PROTOCOL_VIOLATION("08P01", Category.USER),
+    /** The rows cannot be fitted: too few, constant, duplicated, not finite or with gaps. */
+    INVALID_SERIES("22000", Category.USER),
+    NUMERIC_VALUE_OUT_OF_RANGE("22003", Category.USER),
+    INVALID_DATETIME_FORMAT("22007", Category.USER),
+    INVALID_PARAMETER_VALUE("22023", Category.USER),
+    INVALID_TEXT_REPRESENTATION("22P02", Category.USER),
+    BAD_COPY_FILE_FORMAT("22P04", Category.USER),
+    NOT_CONVERGED("22R01", Category.USER),
+    NOT_NULL_VIOLATION("23502", Category.USER),
+    IN_FAILED_TRANSACTION("25P02", Category.USER),
+    INVALID_PASSWORD("28P01", Category.USER),
+    SERIALIZATION_FAILURE("40001", Category.USER),
+    INSUFFICIENT_PRIVILEGE("42501", Category.USER),
+    SYNTAX_ERROR("42601", Category.USER),
+    UNDEFINED_COLUMN("42703", Category.USER),
+    UNDEFINED_OBJECT("42704", Category.USER),
+    DUPLICATE_OBJECT("42710", Category.USER),
+    DATATYPE_MISMATCH("42804", Category.USER),
+    UNDEFINED_FUNCTION("42883", Category.USER),
+    UNDEFINED_TABLE("42P01", Category.USER),
+    DUPLICATE_TABLE("42P07", Category.USER),
+    INVALID_TABLE_DEFINITION("42P16", Category.USER),
+    LIMIT_EXCEEDED("54000", Category.USER),
+    OBJECT_NOT_IN_PREREQUISITE_STATE("55000", Category.USER),
+    QUERY_CANCELED("57014", Category.USER),
+
+    /** A commit was sent, and whether it took effect is not known. */
+    OUTCOME_UNKNOWN("40003", Category.RESOURCE),
+    INSUFFICIENT_RESOURCES("53000", Category.RESOURCE),
+    DISK_FULL("53100", Category.RESOURCE),
+    OUT_OF_MEMORY("53200", Category.RESOURCE),
+    TOO_MANY_CONNECTIONS("53300", Category.RESOURCE),
+    /** A worker, a block or a quorum of coordinators is unreachable. */
+    UNAVAILABLE("57P03", Category.RESOURCE),
+    IO_ERROR("58030", Category.RESOURCE),
+    DATA_CORRUPTED("XX001", Category.RESOURCE),
+
+    UNSUPPORTED_FORMAT_VERSION("XX003", Category.INTERNAL),
+    INTERNAL_ERROR("XX000", Category.INTERNAL);
+
+    /** Only a {@link #RESOURCE} failure can succeed later or on another node. */
+    public enum Category {
+        USER,
+        RESOURCE,
+        INTERNAL
+    }
+
+    private final String sqlState;
+    private final Category category;
+
+    ErrorCode(String sqlState, Category category) {
+        this.sqlState = sqlState;
+        this.category = category;
+    }
+
+    public String getSqlState() {
+        return sqlState;
+    }
+
+    public Category getCategory() {
+        return category;
+    }
+}

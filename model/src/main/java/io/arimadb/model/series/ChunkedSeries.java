@@ -1,0 +1,36 @@
+package io.arimadb.model.series;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * An immutable series of finite values, cut into consecutive, non-empty chunks that may be on other machines.
+ *
+ * <p>Implementations are thread-safe. Calls block, retry machine failures themselves, and throw an
+ * {@code ArimadbException} on timeout or when the calling thread is interrupted.
+ */
+public interface ChunkedSeries {
+    long getRowCount();
+
+    int getChunkCount();
+
+    int getChunkRowCount(int chunkIndex);
+
+    /**
+     * Runs {@code task} once on every chunk. Concurrent calls may share one scan of the rows.
+     *
+     * @param chunkInputs one array per chunk, such as its start state, or an empty list to give every chunk an empty
+     *     array
+     * @return the chunks' sums added along a fixed tree, and one output per chunk
+     */
+    TaskResult runTask(ChunkTask task, List<double[]> chunkInputs);
+
+    /** Returns the {@code count} values that start at {@code firstRowIndex}. */
+    double[] readValues(long firstRowIndex, int count);
+
+    /**
+     * Computes a small statistic of the rows once for all fits of this series. Concurrent callers with an equal
+     * {@code key} wait for one computation.
+     */
+    <T> T memoize(Object key, Class<T> type, Supplier<T> computation);
+}
