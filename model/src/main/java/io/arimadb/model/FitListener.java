@@ -1,0 +1,17 @@
+package io.arimadb.model;
+
+/** Receives the progress of one fit, on the thread that runs it. */
+public interface FitListener {
+    FitListener NONE = new FitListener() {};
+
+    /** Called when the fit enters {@code phase}: "summarizing" or "iterating". */
+    default void onPhase(String phase) {}
+
+    /**
+     * Called after each pass that evaluates the objective on the rows.
+     *
+     * @param iteration the number of optimizer steps that preceded the pass
+     * @param boundaryMismatch how far the chunks' start states were from the true states; 0 if they were equal
+     */
+    default void onPass(int iteration, double sumOfSquares, double boundaryMismatch) {}
+}

@@ -1,0 +1,55 @@
+package io.arimadb.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of the estimator.
+ *
+ * @param includeMean null to fit a mean exactly when the order has no differencing; with differencing the mean is drift
+ * @param seedStates whether a chunk may derive its start state from the rows before it when the recurrence decays fast
+ */
+public record FitOptions(
+        @Nullable Boolean includeMean, InitialValues initialValues, Lagging lagging, boolean seedStates) {
+    public static final FitOptions DEFAULT = new FitOptions(null, InitialValues.SUMMARY, Lagging.CORRECTED, true);
+
+    /** Where the iteration on the rows starts. */
+    public enum InitialValues {
+        /** At the best of several minimizations on the lagged-product summary. */
+        SUMMARY,
+        /** At zero AR and MA coefficients and the sample mean. */
+        ZERO
+    }
+
+    /** How the chunks' start states become the true states. */
+    public enum Lagging {
+        /** By a scan over the chunks, in a number of passes that does not depend on the chunk count. */
+        CORRECTED,
+        /**
+         * By repeating passes, each from the previous end states, until they settle. Off by default because a root near
+         * the unit circle then costs up to one pass per chunk; turn it on to cross-check the correction
+         * (journal/lagging.md).
+         */
+        PLAIN
+    }
+
+    /** Returns whether a fit of {@code order} has a mean. */
+    public boolean includesMean(Order order) {
+        return includeMean == null ? order.getDifferencingLag() == 0 : includeMean;
+    }
+
+    public FitOptions withIncludeMean(@Nullable Boolean value) {
+        return new FitOptions(value, initialValues, lagging, seedStates);
+    }
+
+    public FitOptions withInitialValues(InitialValues value) {
+        return new FitOptions(includeMean, value, lagging, seedStates);
+    }
+
+    public FitOptions withLagging(Lagging value) {
+        return new FitOptions(includeMean, initialValues, value, seedStates);
+    }
+
+    public FitOptions withSeedStates(boolean value) {
+        return new FitOptions(includeMean, initialValues, lagging, value);
+    }
+}

@@ -1,0 +1,96 @@
+package io.arimadb.model;
+
+import java.util.Arrays;
+
+/**
+ * A complete fit. The components are all that needs storing: the model forecasts without its table.
+ *
+ * @param coefficients in the layout that {@link Order} describes
+ * @param standardErrors in the same layout; NaN where the Hessian gives none, as it may on the boundary
+ * @param rowCount the length of the series before differencing
+ * @param atBoundary whether a partial autocorrelation ended on the stationarity or invertibility bound
+ * @param iterationCount the optimizer steps taken on the rows
+ * @param passCount the passes that evaluated the objective on the rows
+ * @param lastValues the last {@link Order#getConditioningRowCount} values of the series, oldest first
+ * @param lastResiduals the last {@link Order#getMaLag} residuals, oldest first
+ */
+public record FittedModel(
+        Order order,
+        double[] coefficients,
+        double[] standardErrors,
+        long rowCount,
+        double sumOfSquares,
+        boolean atBoundary,
+        int iterationCount,
+        int passCount,
+        double[] lastValues,
+        double[] lastResiduals) {
+
+    public boolean hasMean() {
+        return coefficients.length > order.getCoefficientCount();
+    }
+
+    /** Returns the mean of the differenced series, or 0 if none was fitted. */
+    public double getMean() {
+        return hasMean() ? coefficients[order.getCoefficientCount()] : 0;
+    }
+
+    /** Returns NaN if no mean was fitted. */
+    public double getMeanStandardError() {
+        return hasMean() ? standardErrors[order.getCoefficientCount()] : Double.NaN;
+    }
+
+    public double[] getArCoefficients(int factorIndex) {
+        return copyArRange(coefficients, factorIndex);
+    }
+
+    public double[] getMaCoefficients(int factorIndex) {
+        return copyMaRange(coefficients, factorIndex);
+    }
+
+    public double[] getArStandardErrors(int factorIndex) {
+        return copyArRange(standardErrors, factorIndex);
+    }
+
+    public double[] getMaStandardErrors(int factorIndex) {
+        return copyMaRange(standardErrors, factorIndex);
+    }
+
+    public double getResidualVariance() {
+        return sumOfSquares / (rowCount - order.getConditioningRowCount());
+    }
+
+    public double getLogLikelihood() {
+        return -0.5 * getDifferencedRowCount() * (1 + StrictMath.log(2 * Math.PI * getResidualVariance()));
+    }
+
+    /** Returns the number of coefficients, the mean included, plus 1 for the residual variance, as R counts it. */
+    public int getParameterCount() {
+        return coefficients.length + 1;
+    }
+
+    public double getAic() {
+        return -2 * getLogLikelihood() + 2.0 * getParameterCount();
+    }
+
+    public double getBic() {
+        return -2 * getLogLikelihood() + StrictMath.log((double) getDifferencedRowCount()) * getParameterCount();
+    }
+
+    /** Returns the score that ranks a search, lowest first. Unlike AIC it is comparable across differencing orders. */
+    public double getRankScore() {
+        return rowCount * StrictMath.log(getResidualVariance()) + 2.0 * getParameterCount();
+    }
+
+    private long getDifferencedRowCount() {
+        return rowCount - order.getDifferencingLag();
+    }
+
+    private double[] copyArRange(double[] vector, int factorIndex) {
+        return Arrays.copyOfRange(vector, order.getArOffset(factorIndex), order.getMaOffset(factorIndex));
+    }
+
+    private double[] copyMaRange(double[] vector, int factorIndex) {
+        return Arrays.copyOfRange(vector, order.getMaOffset(factorIndex), order.getArOffset(factorIndex + 1));
+    }
+}

@@ -1,0 +1,63 @@
+package io.arimadb.model;
+
+import io.arimadb.model.Order.Factor;
+
+/** Expands the factors of an order into dense polynomials in the backshift operator. Element {@code i} is lag {@code i}. */
+public final class LagPolynomials {
+    private LagPolynomials() {}
+
+    /** Returns the product of the factors {@code 1 - phi[1] B^s - phi[2] B^2s - ...}. */
+    public static double[] expandAr(Order order, double[] coefficients) {
+        double[] product = {1};
+        for (int i = 0; i < order.factors().size(); i++) {
+            Factor factor = order.factors().get(i);
+            product = multiply(
+                    createFactor(coefficients, order.getArOffset(i), factor.p(), factor.period(), -1), product);
+        }
+        return product;
+    }
+
+    /** Returns the product of the factors {@code 1 + theta[1] B^s + theta[2] B^2s + ...}. */
+    public static double[] expandMa(Order order, double[] coefficients) {
+        double[] product = {1};
+        for (int i = 0; i < order.factors().size(); i++) {
+            Factor factor = order.factors().get(i);
+            product =
+                    multiply(createFactor(coefficients, order.getMaOffset(i), factor.q(), factor.period(), 1), product);
+        }
+        return product;
+    }
+
+    /** Returns the product of the factors {@code (1 - B^s)^d}. */
+    public static double[] expandDifferencing(Order order) {
+        double[] product = {1};
+        for (Factor factor : order.factors()) {
+            for (int i = 0; i < factor.d(); i++) {
+                product = multiply(createFactor(new double[] {1}, 0, 1, factor.period(), -1), product);
+            }
+        }
+        return product;
+    }
+
+    /** Multiplies two polynomials, in time proportional to the non-zero terms of {@code left}. */
+    public static double[] multiply(double[] left, double[] right) {
+        double[] product = new double[left.length + right.length - 1];
+        for (int i = 0; i < left.length; i++) {
+            if (left[i] != 0) {
+                for (int j = 0; j < right.length; j++) {
+                    product[i + j] += left[i] * right[j];
+                }
+            }
+        }
+        return product;
+    }
+
+    private static double[] createFactor(double[] coefficients, int offset, int degree, int period, int sign) {
+        double[] factor = new double[degree * period + 1];
+        factor[0] = 1;
+        for (int i = 1; i <= degree; i++) {
+            factor[i * period] = sign * coefficients[offset + i - 1];
+        }
+        return factor;
+    }
+}
