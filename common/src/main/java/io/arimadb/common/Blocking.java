@@ -1,0 +1,51 @@
+package io.arimadb.common;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+
+/** Blocking calls that report thread interruption as {@link ErrorCode#QUERY_CANCELED}. */
+public final class Blocking {
+    private Blocking() {}
+
+    /** Returns the future's value, or rethrows its failure unwrapped. Interruption does not cancel the future. */
+    public static <T> T await(Future<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException e) {
+            throw toCanceled(e);
+        } catch (CancellationException e) {
+            throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the operation was canceled", e);
+        } catch (ExecutionException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            Throwables.throwIfUnchecked(cause);
+            throw new ArimadbException(ErrorCode.INTERNAL_ERROR, cause.toString(), cause);
+        }
+    }
+
+    public static void sleep(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            throw toCanceled(e);
+        }
+    }
+
+    public static void acquire(Semaphore semaphore, int permitCount) {
+        try {
+            semaphore.acquire(permitCount);
+        } catch (InterruptedException e) {
+            throw toCanceled(e);
+        }
+    }
+
+    /** Restores the thread's interrupt flag and returns the exception to throw. */
+    public static ArimadbException toCanceled(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new ArimadbException(ErrorCode.QUERY_CANCELED, "the operation was canceled", cause);
+    }
+}

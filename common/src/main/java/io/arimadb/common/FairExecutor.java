@@ -1,0 +1,145 @@
+package io.arimadb.common;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs CPU-bound tasks on a fixed set of platform threads, giving each queue key an equal share of their time.
+ *
+ * <p>The next task comes from the key that has used the least time. A key that was idle starts level with the least
+ * served active key, so its first task waits only for the tasks that are already running. Tasks are never interrupted.
+ */
+public final class FairExecutor implements AutoCloseable {
+    private final Map<Object, TaskQueue> queues = new HashMap<>();
+    private final int threadCount;
+    private long minimumUsedNanos;
+    private boolean closed;
+
+    public FairExecutor(String threadName, int threadCount) {
+        this.threadCount = threadCount;
+        for (int i = 0; i < threadCount; i++) {
+            Thread.ofPlatform().name(threadName + "-" + i).daemon().start(this::runTasks);
+        }
+    }
+
+    public int getThreadCount() {
+        return threadCount;
+    }
+
+    /** Queues a task. Canceling the returned future drops the task if it has not started. */
+    public synchronized <T> CompletableFuture<T> submit(Object queueKey, Callable<T> callable) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        if (closed) {
+            future.completeExceptionally(createShutdownException());
+            return future;
+        }
+        TaskQueue queue = queues.computeIfAbsent(queueKey, key -> new TaskQueue(key, minimumUsedNanos));
+        queue.tasks.add(new Task<>(queue, callable, future));
+        notifyAll();
+        return future;
+    }
+
+    /** Runs a task and waits for it. After an interruption of the caller, a started task still runs to its end. */
+    public <T> T call(Object queueKey, Callable<T> callable) {
+        CompletableFuture<T> future = submit(queueKey, callable);
+        try {
+            return Blocking.await(future);
+        } finally {
+            future.cancel(false);
+        }
+    }
+
+    /** Runs tasks in parallel and returns their results in order. A failure drops the tasks that have not started. */
+    public <T> List<T> callAll(Object queueKey, List<? extends Callable<T>> callables) {
+        List<CompletableFuture<T>> futures = new ArrayList<>();
+        try {
+            callables.forEach(callable -> futures.add(submit(queueKey, callable)));
+            return futures.stream().map(Blocking::await).toList();
+        } finally {
+            futures.forEach(future -> future.cancel(false));
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        queues.values()
+                .forEach(queue ->
+                        queue.tasks.forEach(task -> task.future.completeExceptionally(createShutdownException())));
+        notifyAll();
+    }
+
+    private static ArimadbException createShutdownException() {
+        return new ArimadbException(ErrorCode.UNAVAILABLE, "the process is shutting down");
+    }
+
+    private void runTasks() {
+        for (Task<?> task = takeTask(); task != null; task = takeTask()) {
+            long startNanos = System.nanoTime();
+            task.run();
+            finishTask(task.queue, System.nanoTime() - startNanos);
+        }
+    }
+
+    private synchronized @Nullable Task<?> takeTask() {
+        while (!closed) {
+            TaskQueue next = null;
+            for (TaskQueue queue : queues.values()) {
+                if (!queue.tasks.isEmpty() && (next == null || queue.usedNanos < next.usedNanos)) {
+                    next = queue;
+                }
+            }
+            if (next != null) {
+                minimumUsedNanos = Math.max(minimumUsedNanos, next.usedNanos);
+                next.runningCount++;
+                // Breaks ties with keys that arrive before this task is charged.
+                next.usedNanos++;
+                return next.tasks.remove();
+            }
+            try {
+                wait();
+            } catch (InterruptedException e) {
+                throw Blocking.toCanceled(e);
+            }
+        }
+        return null;
+    }
+
+    private synchronized void finishTask(TaskQueue queue, long elapsedNanos) {
+        queue.usedNanos += elapsedNanos;
+        if (--queue.runningCount == 0 && queue.tasks.isEmpty()) {
+            queues.remove(queue.key);
+        }
+    }
+
+    private static final class TaskQueue {
+        final Object key;
+        final ArrayDeque<Task<?>> tasks = new ArrayDeque<>();
+        long usedNanos;
+        int runningCount;
+
+        TaskQueue(Object key, long usedNanos) {
+            this.key = key;
+            this.usedNanos = usedNanos;
+        }
+    }
+
+    private record Task<T>(TaskQueue queue, Callable<T> callable, CompletableFuture<T> future) {
+        void run() {
+            if (future.isDone()) {
+                return;
+            }
+            try {
+                future.complete(callable.call());
+            } catch (Throwable e) {
+                future.completeExceptionally(e);
+            }
+        }
+    }
+}

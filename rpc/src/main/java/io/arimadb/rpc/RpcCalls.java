@@ -1,0 +1,109 @@
+package io.arimadb.rpc;
+
+import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries {@link ArimadbException} across gRPC. */
+public final class RpcCalls {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RpcCalls.class);
+    private static final Metadata.Key<String> ERROR_CODE =
+            Metadata.Key.of("arimadb-error-code", Metadata.ASCII_STRING_MARSHALLER);
+
+    private RpcCalls() {}
+
+    /** Completes a call with the handler's result or failure. */
+    public static <T> void respond(StreamObserver<T> observer, Callable<T> handler) {
+        T response;
+        try {
+            response = handler.call();
+        } catch (Exception e) {
+            observer.onError(toStatusException(e));
+            return;
+        }
+        observer.onNext(response);
+        observer.onCompleted();
+    }
+
+    /** Like {@link #respond}, and interrupts the handler if the caller cancels the call or its deadline passes. */
+    public static <T> void respondInterruptibly(StreamObserver<T> observer, Callable<T> handler) {
+        Thread thread = Thread.currentThread();
+        Context.CancellationListener listener = _ -> thread.interrupt();
+        respond(observer, () -> {
+            Context.current().addListener(listener, Runnable::run);
+            try {
+                return handler.call();
+            } finally {
+                Context.current().removeListener(listener);
+            }
+        });
+    }
+
+    /** Makes a blocking call, converting its failure with {@link #toException}. */
+    public static <T> T call(Callable<T> blockingCall) {
+        try {
+            return blockingCall.call();
+        } catch (Exception e) {
+            throw toException(e);
+        }
+    }
+
+    /** Encodes a handler's failure for {@link StreamObserver#onError}. */
+    public static StatusRuntimeException toStatusException(Throwable failure) {
+        ArimadbException exception = toException(failure);
+        if (exception.getCode() == ErrorCode.INTERNAL_ERROR) {
+            LOGGER.error("Request handler failed", failure);
+        }
+        Metadata trailers = new Metadata();
+        trailers.put(ERROR_CODE, exception.getCode().name());
+        return Status.ABORTED.withDescription(exception.getMessage()).asRuntimeException(trailers);
+    }
+
+    /**
+     * Returns the remote handler's exception. A transport failure or timeout becomes {@code UNAVAILABLE}, and an
+     * interruption of the calling thread {@code QUERY_CANCELED}.
+     */
+    public static ArimadbException toException(Throwable failure) {
+        if (Throwables.getRootCause(failure) instanceof InterruptedException) {
+            return new ArimadbException(ErrorCode.QUERY_CANCELED, "the operation was canceled", failure);
+        }
+        for (Throwable cause : Throwables.getCausalChain(failure)) {
+            if (cause instanceof ArimadbException exception) {
+                return exception;
+            }
+            if (cause instanceof StatusRuntimeException || cause instanceof StatusException) {
+                return decodeStatus(cause);
+            }
+            if (cause instanceof IOException) {
+                return new ArimadbException(ErrorCode.IO_ERROR, cause.toString(), failure);
+            }
+        }
+        return new ArimadbException(ErrorCode.INTERNAL_ERROR, failure.toString(), failure);
+    }
+
+    private static ArimadbException decodeStatus(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        Metadata trailers = Status.trailersFromThrowable(failure);
+        String codeName = trailers == null ? null : trailers.get(ERROR_CODE);
+        if (codeName == null) {
+            return new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "a node did not respond: "
+                            + Throwables.getRootCause(failure).getMessage(),
+                    failure);
+        }
+        ErrorCode code = Enums.getIfPresent(ErrorCode.class, codeName).or(ErrorCode.INTERNAL_ERROR);
+        return new ArimadbException(code, String.valueOf(status.getDescription()), failure);
+    }
+}

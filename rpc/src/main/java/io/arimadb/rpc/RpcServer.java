@@ -1,0 +1,71 @@
+package io.arimadb.rpc;
+
+import com.google.common.base.Throwables;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.grpc.BindableService;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A gRPC server whose handlers run on virtual threads. With TLS, every peer must present a node certificate. */
+public final class RpcServer implements AutoCloseable {
+    private final Server server;
+
+    private RpcServer(Server server) {
+        this.server = server;
+    }
+
+    /** Listens on {@code port}, or on any free port if it is 0. */
+    public static RpcServer start(
+            String bindHost, int port, @Nullable TlsFiles tls, List<? extends BindableService> services) {
+        try {
+            NettyServerBuilder builder = NettyServerBuilder.forAddress(
+                            new InetSocketAddress(bindHost, port), createCredentials(tls))
+                    .executor(Transport.VIRTUAL_THREADS)
+                    .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+                    .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)
+                    .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                    .permitKeepAliveWithoutCalls(true);
+            services.forEach(builder::addService);
+            return new RpcServer(builder.build().start());
+        } catch (IOException e) {
+            throw new ArimadbException(
+                    ErrorCode.IO_ERROR,
+                    "cannot listen on " + bindHost + ":" + port + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    private static ServerCredentials createCredentials(@Nullable TlsFiles tls) throws IOException {
+        if (tls == null) {
+            return InsecureServerCredentials.create();
+        }
+        return TlsServerCredentials.newBuilder()
+                .keyManager(tls.getNodeCertificate().toFile(), tls.getNodeKey().toFile())
+                .trustManager(tls.getCaCertificate().toFile())
+                .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                .build();
+    }
+
+    public int getPort() {
+        return server.getPort();
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.shutdownNow().awaitTermination(10, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
