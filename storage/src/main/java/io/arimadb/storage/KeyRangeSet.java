@@ -1,0 +1,83 @@
+package io.arimadb.storage;
+
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * An immutable set of keys.
+ *
+ * @param ranges sorted, disjoint and not adjacent; the constructor sorts and merges its argument
+ */
+public record KeyRangeSet(List<KeyRange> ranges) {
+    public static final KeyRangeSet EMPTY = of();
+    public static final KeyRangeSet ALL = of(KeyRange.ALL);
+
+    public KeyRangeSet {
+        List<KeyRange> merged = new ArrayList<>();
+        for (KeyRange range : ImmutableList.sortedCopyOf(Comparator.comparingLong(KeyRange::firstKey), ranges)) {
+            boolean isConnected = !merged.isEmpty()
+                    && (merged.getLast().overlaps(range) || merged.getLast().lastKey() + 1 == range.firstKey());
+            merged.add(isConnected ? merged.removeLast().span(range) : range);
+        }
+        ranges = List.copyOf(merged);
+    }
+
+    public static KeyRangeSet of(KeyRange... ranges) {
+        return new KeyRangeSet(List.of(ranges));
+    }
+
+    public boolean isEmpty() {
+        return ranges.isEmpty();
+    }
+
+    public boolean contains(long key) {
+        return overlaps(new KeyRange(key, key));
+    }
+
+    public boolean overlaps(KeyRange range) {
+        int index = findCeilingIndex(range.firstKey());
+        return index < ranges.size() && ranges.get(index).overlaps(range);
+    }
+
+    public boolean encloses(KeyRange range) {
+        int index = findCeilingIndex(range.firstKey());
+        return index < ranges.size() && ranges.get(index).encloses(range);
+    }
+
+    /** Returns the parts of {@code range} that are not in this set, in key order. */
+    public List<KeyRange> subtractFrom(KeyRange range) {
+        List<KeyRange> parts = new ArrayList<>(1);
+        long firstKey = range.firstKey();
+        for (int index = findCeilingIndex(firstKey);
+                index < ranges.size() && ranges.get(index).overlaps(range);
+                index++) {
+            KeyRange excluded = ranges.get(index);
+            if (firstKey < excluded.firstKey()) {
+                parts.add(new KeyRange(firstKey, excluded.firstKey() - 1));
+            }
+            if (excluded.lastKey() >= range.lastKey()) {
+                return parts;
+            }
+            firstKey = excluded.lastKey() + 1;
+        }
+        parts.add(new KeyRange(firstKey, range.lastKey()));
+        return parts;
+    }
+
+    /** Returns the index of the first range whose last key is at least {@code key}, or the number of ranges. */
+    private int findCeilingIndex(long key) {
+        int low = 0;
+        int high = ranges.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (ranges.get(middle).lastKey() < key) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,74 @@
+package io.arimadb.storage;
+
+import java.util.Arrays;
+
+/**
+ * A reusable, growable list of (key, value) pairs in two parallel arrays. Not thread-safe.
+ *
+ * <p>A NULL value is a reserved quiet NaN, which the codecs and the sort preserve. It cannot collide with a stored
+ * value, because {@link ColumnVector} stores every NaN as the canonical one.
+ */
+public final class KeyValueBuffer {
+    private static final long NULL_BITS = 0x7ff8_0000_4e55_4c4cL;
+
+    public static final double NULL_VALUE = Double.longBitsToDouble(NULL_BITS);
+
+    private long[] keys = {};
+    private double[] values = {};
+    private int size;
+
+    /** Returns whether {@code value} is {@link #NULL_VALUE}, as opposed to a number or a stored NaN. */
+    public static boolean isNull(double value) {
+        return Double.doubleToRawLongBits(value) == NULL_BITS;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the backing array of keys. Growing or sorting the buffer replaces it. */
+    public long[] getKeys() {
+        return keys;
+    }
+
+    /** Returns the backing array of values. Growing or sorting the buffer replaces it. */
+    public double[] getValues() {
+        return values;
+    }
+
+    public void append(long key, double value) {
+        reserve(1);
+        keys[size] = key;
+        values[size++] = value;
+    }
+
+    /** Ensures capacity for {@code count} more pairs. */
+    public void reserve(int count) {
+        if (count > keys.length - size) {
+            int capacity = Math.max(Math.addExact(size, count), size + size / 2);
+            keys = Arrays.copyOf(keys, capacity);
+            values = Arrays.copyOf(values, capacity);
+        }
+    }
+
+    /** Truncates or extends the buffer. The caller fills added pairs through the backing arrays. */
+    public void resize(int newSize) {
+        reserve(newSize - size);
+        size = newSize;
+    }
+
+    /** Removes all pairs and keeps the capacity. */
+    public void clear() {
+        size = 0;
+    }
+
+    /** Exchanges the backing arrays with {@code other}, which has the same size. */
+    void swapArrays(KeyValueBuffer other) {
+        long[] previousKeys = keys;
+        double[] previousValues = values;
+        keys = other.keys;
+        values = other.values;
+        other.keys = previousKeys;
+        other.values = previousValues;
+    }
+}

@@ -1,0 +1,89 @@
+package io.arimadb.storage;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of a table, and the index of the time column, whose values are the keys. */
+public record TableSchema(List<Column> columns, int timeColumnIndex) {
+    public static final int MAX_COLUMN_COUNT = 1600;
+
+    public TableSchema {
+        columns = List.copyOf(columns);
+        if (columns.size() > MAX_COLUMN_COUNT) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a table can have at most %d columns, got %d".formatted(MAX_COLUMN_COUNT, columns.size()));
+        }
+        Set<String> names = new HashSet<>();
+        for (Column column : columns) {
+            if (!names.add(column.name())) {
+                throw createDefinitionError("column \"%s\" specified more than once".formatted(column.name()));
+            }
+        }
+        Column timeColumn = columns.get(timeColumnIndex);
+        if (!timeColumn.type().isKeyType()) {
+            throw createDefinitionError("time column \"%s\" has type %s; expected a timestamp, date or integer type"
+                    .formatted(timeColumn.name(), timeColumn.type().getSqlName()));
+        }
+    }
+
+    /**
+     * Creates a schema whose time column is {@code timeColumnName}. If that is null, the time column is the first
+     * timestamp column, else the first date column, else the first integer column.
+     */
+    public static TableSchema of(List<Column> columns, @Nullable String timeColumnName) {
+        return new TableSchema(
+                columns, timeColumnName == null ? chooseTimeColumn(columns) : getColumnIndex(columns, timeColumnName));
+    }
+
+    public Column getTimeColumn() {
+        return columns.get(timeColumnIndex);
+    }
+
+    public List<ColumnType> getColumnTypes() {
+        return columns.stream().map(Column::type).toList();
+    }
+
+    /** Returns the index of the column {@code name}, or throws {@link ErrorCode#UNDEFINED_COLUMN}. */
+    public int getColumnIndex(String name) {
+        return getColumnIndex(columns, name);
+    }
+
+    private static int getColumnIndex(List<Column> columns, String name) {
+        return findColumn(columns, column -> column.name().equals(name))
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "column \"%s\" does not exist; the columns are %s"
+                                .formatted(
+                                        name, columns.stream().map(Column::name).toList())));
+    }
+
+    private static int chooseTimeColumn(List<Column> columns) {
+        return Stream.<Predicate<ColumnType>>of(
+                        type -> type == ColumnType.TIMESTAMP || type == ColumnType.TIMESTAMPTZ,
+                        type -> type == ColumnType.DATE,
+                        ColumnType::isInteger)
+                .flatMapToInt(matcher -> findColumn(columns, column -> matcher.test(column.type())).stream())
+                .findFirst()
+                .orElseThrow(() ->
+                        createDefinitionError("a table needs a time column of a timestamp, date or integer type"));
+    }
+
+    private static OptionalInt findColumn(List<Column> columns, Predicate<Column> predicate) {
+        return IntStream.range(0, columns.size())
+                .filter(index -> predicate.test(columns.get(index)))
+                .findFirst();
+    }
+
+    private static ArimadbException createDefinitionError(String message) {
+        return new ArimadbException(ErrorCode.INVALID_TABLE_DEFINITION, message);
+    }
+}
