@@ -262,6 +262,9 @@
           <forkCount>${test.forkCount}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <systemPropertyVariables>
+            <arimadb.logDirectory>${project.build.directory}/cluster-logs</arimadb.logDirectory>
+          </systemPropertyVariables>
           <properties>
             <configurationParameters>
               jqwik.database = target/jqwik-database
@@ -295,7 +298,7 @@
         </property>
       </activation>
       <properties>
-        <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:WildcardImport:ERROR -XepOpt:NullAway:AnnotatedPackages=io.arimadb -XepOpt:NullAway:UnannotatedSubPackages=io.arimadb.rpc.proto</errorprone.options>
+        <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -Xep:UnusedVariable:ERROR -Xep:UnusedMethod:ERROR -Xep:WildcardImport:ERROR -XepOpt:NullAway:AnnotatedPackages=io.arimadb -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine -XepOpt:NullAway:UnannotatedSubPackages=io.arimadb.rpc.proto</errorprone.options>
       </properties>
       <build>
         <plugins>

@@ -13,4 +13,36 @@
       <artifactId>arimadb-testing</artifactId>
     </dependency>
   </dependencies>
+  <profiles>
+    <!-- Used by bin/build. This module depends on all others, so its dependencies are the whole runtime. -->
+    <profile>
+      <id>libraries</id>
+      <activation>
+        <property>
+          <name>library.directory</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.11.0</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputDirectory>${library.directory}</outputDirectory>
+                  <prependGroupId>true</prependGroupId>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,0 +1,66 @@
+package io.arimadb.cli;
+
+import io.arimadb.cli.cluster.ClusterCommand;
+import io.arimadb.common.ArimadbException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/arimadb}. */
+@Command(
+        name = "arimadb",
+        description = "A distributed time-series database that fits ARIMA models where the rows are stored.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        requiredOptionMarker = '*',
+        usageHelpWidth = 110,
+        subcommands = {ClusterCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(new Main()).execute(arguments));
+    }
+
+    /** Wraps a picocli command so that an expected failure prints its message, without a stack trace, and returns 1. */
+    public static CommandLine createCommandLine(Object command) {
+        return new CommandLine(command)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setOverwrittenOptionsAllowed(true)
+                .setExecutionExceptionHandler((exception, commandLine, _) -> {
+                    commandLine.getErr().println("arimadb: " + describeFailure(exception));
+                    return 1;
+                });
+    }
+
+    /** Rethrows an unexpected exception, so that picocli prints its stack trace. */
+    private static String describeFailure(Exception exception) throws Exception {
+        return switch (exception) {
+            case ArimadbException e -> e.getMessage();
+            case SQLException e -> String.valueOf(e.getMessage()).replaceFirst("^ERROR: ", "");
+            case NoSuchFileException e -> e.getFile() + " does not exist";
+            case FileAlreadyExistsException e -> e.getFile() + " already exists";
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case IOException e -> String.valueOf(e.getMessage());
+            case UncheckedIOException e when e.getCause() instanceof Exception cause -> describeFailure(cause);
+            default -> throw exception;
+        };
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"arimadb " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

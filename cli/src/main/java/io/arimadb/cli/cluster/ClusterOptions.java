@@ -1,0 +1,139 @@
+package io.arimadb.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requested topology of a local cluster. A null keeps an existing cluster's value or selects the default.
+ *
+ * @param sqlPort the first coordinator's SQL port; 0 selects a free one
+ */
+public record ClusterOptions(
+        @Nullable Integer sqlPort,
+        @Nullable Integer coordinatorCount,
+        @Nullable Integer workerCount,
+        @Nullable Integer segmentsPerWorker,
+        @Nullable Integer replicationFactor) {
+    private static final int MAX_WORKER_COUNT = 1000;
+    private static final int MAX_SEGMENTS_PER_WORKER = 256;
+
+    public ClusterOptions {
+        if (coordinatorCount != null && !Set.of(1, 3, 5).contains(coordinatorCount)) {
+            throw createError("--coordinators must be 1, 3 or 5, but is " + coordinatorCount);
+        }
+        checkRange("--port", sqlPort, 0, 65535);
+        checkRange("--workers", workerCount, 1, MAX_WORKER_COUNT);
+        checkRange("--segments-per-worker", segmentsPerWorker, 1, MAX_SEGMENTS_PER_WORKER);
+    }
+
+    ClusterSpec createSpec(PortRegistry ports) throws IOException {
+        int workers = requireNonNullElse(workerCount, 3);
+        checkRange("--replication-factor", replicationFactor, 1, workers);
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (int index = 0; index < requireNonNullElse(coordinatorCount, 1); index++) {
+            int port = index == 0 ? reserveFirstSqlPort(ports) : ports.reserveFreePort();
+            nodes.add(new NodeSpec(
+                    Role.COORDINATOR,
+                    index,
+                    ports.reserveFreePort(),
+                    ports.reserveFreePort(),
+                    port,
+                    ports.reserveFreePort()));
+        }
+        ClusterSpec spec = new ClusterSpec(
+                ClusterSpec.FORMAT_VERSION,
+                requireNonNullElse(replicationFactor, Math.min(3, workers)),
+                requireNonNullElse(segmentsPerWorker, 4),
+                nodes);
+        return addWorkers(spec, workers, ports);
+    }
+
+    /** Applies these options to an existing cluster, which can gain workers and move to another SQL port. */
+    ClusterSpec updateSpec(ClusterSpec spec, PortRegistry ports) throws IOException {
+        checkUnchanged(
+                "--coordinators",
+                coordinatorCount,
+                spec.getNodes(Role.COORDINATOR).size());
+        checkUnchanged("--segments-per-worker", segmentsPerWorker, spec.segmentsPerWorker());
+        checkUnchanged("--replication-factor", replicationFactor, spec.replicationFactor());
+        int existingCount = spec.getNodes(Role.WORKER).size();
+        int requestedCount = requireNonNullElse(workerCount, existingCount);
+        if (requestedCount < existingCount) {
+            throw createError("--workers is %d, but the cluster has %d workers, and this command only adds workers"
+                    .formatted(requestedCount, existingCount));
+        }
+        // The registry is in the temporary directory, which a reboot may have cleared.
+        for (NodeSpec node : spec.nodes()) {
+            for (int port : node.getPorts()) {
+                ports.tryReserve(port);
+            }
+        }
+        return addWorkers(sqlPort == null || sqlPort == 0 ? spec : changeSqlPort(spec, sqlPort), requestedCount, ports);
+    }
+
+    private int reserveFirstSqlPort(PortRegistry ports) throws IOException {
+        if (sqlPort == null && PortRegistry.isFree(Endpoint.DEFAULT_PORT) && ports.tryReserve(Endpoint.DEFAULT_PORT)) {
+            return Endpoint.DEFAULT_PORT;
+        }
+        if (sqlPort == null || sqlPort == 0) {
+            return ports.reserveFreePort();
+        }
+        checkPortIsFree(sqlPort);
+        ports.tryReserve(sqlPort);
+        return sqlPort;
+    }
+
+    private static ClusterSpec changeSqlPort(ClusterSpec spec, int port) {
+        NodeSpec first = spec.nodes().getFirst();
+        if (first.sqlPort() == port) {
+            return spec;
+        }
+        if (!PortRegistry.isFree(first.httpPort())) {
+            throw createError("--port is %d, but the cluster is running on port %d; stop it before changing the port"
+                    .formatted(port, first.sqlPort()));
+        }
+        checkPortIsFree(port);
+        List<NodeSpec> nodes = new ArrayList<>(spec.nodes());
+        nodes.set(0, new NodeSpec(Role.COORDINATOR, 0, first.rpcPort(), first.httpPort(), port, first.raftPort()));
+        return spec.withNodes(nodes);
+    }
+
+    private static ClusterSpec addWorkers(ClusterSpec spec, int totalCount, PortRegistry ports) throws IOException {
+        List<NodeSpec> nodes = new ArrayList<>(spec.nodes());
+        for (int index = spec.getNodes(Role.WORKER).size(); index < totalCount; index++) {
+            nodes.add(new NodeSpec(Role.WORKER, index, ports.reserveFreePort(), ports.reserveFreePort(), 0, 0));
+        }
+        return spec.withNodes(nodes);
+    }
+
+    private static void checkPortIsFree(int port) {
+        if (!PortRegistry.isFree(port)) {
+            throw createError("--port " + port + " is in use by another process");
+        }
+    }
+
+    private static void checkRange(String option, @Nullable Integer value, int minimum, int maximum) {
+        if (value != null && (value < minimum || value > maximum)) {
+            throw createError("%s must be between %d and %d, but is %d".formatted(option, minimum, maximum, value));
+        }
+    }
+
+    private static void checkUnchanged(String option, @Nullable Integer requested, int existing) {
+        if (requested != null && requested != existing) {
+            throw createError("%s is %d, but was fixed at %d when the cluster was created"
+                    .formatted(option, requested, existing));
+        }
+    }
+
+    private static ArimadbException createError(String message) {
+        return new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, message);
+    }
+}

@@ -1,0 +1,171 @@
+package io.arimadb.cli.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.cli.server.Health;
+import io.arimadb.cli.server.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+
+/** A cluster whose processes run on this machine, listen on loopback and keep their files in one directory. */
+public final class LocalCluster {
+    public static final String HOST = "127.0.0.1";
+
+    private static final String PASSWORD_FILE_NAME = "password";
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    private final Path directory;
+    private final String password;
+    private final List<LocalNode> nodes;
+
+    private LocalCluster(Path clusterDirectory, ClusterSpec spec, LaunchSettings settings, boolean temporary)
+            throws IOException {
+        Path realDirectory = clusterDirectory.toRealPath();
+        Path passwordFile = realDirectory.resolve(PASSWORD_FILE_NAME);
+        NodeCommands commands = new NodeCommands(spec, settings, passwordFile, temporary);
+        directory = realDirectory;
+        password = Files.readString(passwordFile).strip();
+        nodes = spec.nodes().stream()
+                .map(node -> new LocalNode(realDirectory, node, commands))
+                .toList();
+    }
+
+    /** Opens an existing cluster. */
+    public static LocalCluster open(Path directory) throws IOException {
+        return new LocalCluster(directory, ClusterSpec.read(directory), LaunchSettings.DEFAULT, false);
+    }
+
+    /**
+     * Creates the cluster's configuration, or applies {@code options} to the existing one. Starts no process.
+     *
+     * @param temporary whether the processes that the result launches exit when this process does
+     */
+    public static LocalCluster configure(
+            Path directory, ClusterOptions options, LaunchSettings settings, boolean temporary) throws IOException {
+        try (var _ = DirectoryLock.acquire(directory)) {
+            PortRegistry ports = new PortRegistry(directory.toRealPath());
+            ClusterSpec spec;
+            if (ClusterSpec.exists(directory)) {
+                spec = options.updateSpec(ClusterSpec.read(directory), ports);
+            } else {
+                spec = options.createSpec(ports);
+                PrivateFiles.write(directory.resolve(PASSWORD_FILE_NAME), generatePassword() + "\n");
+            }
+            spec.write(directory);
+            LocalCluster cluster = new LocalCluster(directory, spec, settings, temporary);
+            cluster.writePgpassFile();
+            return cluster;
+        }
+    }
+
+    /** Launches the nodes that are down, and returns once every coordinator serves SQL and sees every worker. */
+    public void start() throws IOException {
+        try (var _ = DirectoryLock.acquire(directory)) {
+            nodes.forEach(LocalNode::launch);
+        }
+        for (LocalNode node : nodes.reversed()) {
+            if (!Polling.waitUntil(() -> isReady(node), START_TIMEOUT)) {
+                throw node.createFailure(
+                        "is not ready after %d s: %s".formatted(START_TIMEOUT.toSeconds(), fetchHealth(node)));
+            }
+        }
+    }
+
+    /** Stops all processes and keeps their data. */
+    public void stop() throws IOException {
+        try (var _ = DirectoryLock.acquire(directory)) {
+            nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+            nodes.forEach(LocalNode::stop);
+        }
+    }
+
+    /** Kills all processes and deletes the cluster's directory. Further calls have no effect. */
+    public synchronized void destroy() {
+        nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+        nodes.forEach(LocalNode::kill);
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Returns the coordinators, followed by the workers. */
+    public List<LocalNode> getNodes() {
+        return nodes;
+    }
+
+    /** Returns the password of {@link Endpoint#ADMINISTRATOR}. */
+    public String getPassword() {
+        return password;
+    }
+
+    public Path getPgpassFile() {
+        return directory.resolve("pgpass");
+    }
+
+    public List<Integer> getSqlPorts() {
+        return nodes.stream()
+                .map(LocalNode::getSpec)
+                .filter(node -> node.role() == Role.COORDINATOR)
+                .map(NodeSpec::sqlPort)
+                .toList();
+    }
+
+    /** Returns the administrator's endpoint, which lists every coordinator. */
+    public Endpoint getEndpoint() {
+        String addresses = getSqlPorts().stream().map(port -> HOST + ":" + port).collect(joining(","));
+        return Endpoint.of(addresses, Endpoint.ADMINISTRATOR, password);
+    }
+
+    /** Throws if any process has exited, since {@code node} may be waiting for it. */
+    private boolean isReady(LocalNode node) {
+        Health health = fetchHealth(node);
+        int workerCount = nodes.size() - getSqlPorts().size();
+        if (health.isHealthy() && Objects.requireNonNullElse(health.liveWorkerCount(), workerCount) >= workerCount) {
+            return true;
+        }
+        for (LocalNode other : nodes) {
+            if (!other.isRunning()) {
+                throw other.createFailure("exited during startup");
+            }
+        }
+        return false;
+    }
+
+    private static Health fetchHealth(LocalNode node) {
+        return Health.fetch(HOST, node.getSpec().httpPort());
+    }
+
+    private void writePgpassFile() throws IOException {
+        StringBuilder lines = new StringBuilder();
+        for (int port : getSqlPorts()) {
+            for (String host : List.of(HOST, "localhost")) {
+                lines.append("%s:%s:*:%s:%s\n".formatted(host, port, Endpoint.ADMINISTRATOR, password));
+            }
+        }
+        PrivateFiles.write(getPgpassFile(), lines.toString());
+    }
+
+    private static String generatePassword() {
+        byte[] bytes = new byte[16];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+}

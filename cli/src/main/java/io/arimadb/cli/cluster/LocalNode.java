@@ -1,0 +1,143 @@
+package io.arimadb.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a local cluster. Its log and pid file are outside its data directory, which may be replaced. */
+public final class LocalNode {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final int REPORTED_LOG_LINE_COUNT = 25;
+
+    private final Path clusterDirectory;
+    private final NodeSpec spec;
+    private final NodeCommands commands;
+
+    /** The process that this object launched last. */
+    private volatile @Nullable Process child;
+
+    LocalNode(Path clusterDirectory, NodeSpec spec, NodeCommands commands) {
+        this.clusterDirectory = clusterDirectory;
+        this.spec = spec;
+        this.commands = commands;
+    }
+
+    public NodeSpec getSpec() {
+        return spec;
+    }
+
+    public Path getDataDirectory() {
+        return clusterDirectory.resolve(spec.getName());
+    }
+
+    public Path getLogFile() {
+        return clusterDirectory.resolve(spec.getName() + ".log");
+    }
+
+    /** Returns the running process. Its arguments distinguish it from a zombie or from a process that reuses the pid. */
+    public Optional<ProcessHandle> findProcess() {
+        Process process = child;
+        if (process != null && process.isAlive()) {
+            return Optional.of(process.toHandle());
+        }
+        return Optional.ofNullable(Longs.tryParse(readText(getPidFile()).strip()))
+                .flatMap(ProcessHandle::of)
+                .filter(handle ->
+                        List.of(handle.info().arguments().orElse(new String[0])).contains(getDataDirectoryOption()));
+    }
+
+    public boolean isRunning() {
+        return findProcess().isPresent();
+    }
+
+    /** Launches the process unless it is running, and returns without waiting for it to be ready. */
+    public synchronized void launch() {
+        if (isRunning()) {
+            return;
+        }
+        waitUntilPortsAreFree();
+        try {
+            List<String> command = commands.buildCommand(spec);
+            command.add(getDataDirectoryOption());
+            // Signals from the launcher's terminal must not reach the process.
+            command.addFirst(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+            ProcessBuilder builder = new ProcessBuilder(command)
+                    .redirectInput(new File("/dev/null"))
+                    .redirectErrorStream(true)
+                    .redirectOutput(
+                            ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+            // As an argument, the class path would exceed the 4 KiB of a command line that findProcess can read.
+            builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            Process process = builder.start();
+            child = process;
+            Files.writeString(getPidFile(), process.pid() + "\n");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Sends SIGTERM, then SIGKILL after a timeout, and waits for the process to exit. */
+    public void stop() {
+        findProcess().ifPresent(ProcessHandle::destroy);
+        if (!Polling.waitUntil(() -> !isRunning(), SHUTDOWN_TIMEOUT)) {
+            kill();
+        }
+    }
+
+    /** Sends SIGKILL and waits for the process to exit. */
+    public void kill() {
+        findProcess().ifPresent(ProcessHandle::destroyForcibly);
+        if (!Polling.waitUntil(() -> !isRunning(), KILL_TIMEOUT)) {
+            throw createFailure("did not exit within " + KILL_TIMEOUT.toSeconds() + " s of SIGKILL");
+        }
+    }
+
+    /** Returns an exception that names this node, states {@code problem} and quotes the end of the log. */
+    ArimadbException createFailure(String problem) {
+        List<String> lines = readText(getLogFile()).lines().toList();
+        String tail =
+                String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT), lines.size()));
+        return new ArimadbException(
+                ErrorCode.UNAVAILABLE,
+                "%s %s. %s ends with:%n%s".formatted(spec.getName(), problem, getLogFile(), tail));
+    }
+
+    /** A killed process closes its sockets a moment after it stops being visible as running. */
+    private void waitUntilPortsAreFree() {
+        for (int port : spec.getPorts()) {
+            if (!Polling.waitUntil(() -> PortRegistry.isFree(port), SHUTDOWN_TIMEOUT)) {
+                throw new ArimadbException(
+                        ErrorCode.UNAVAILABLE, "cannot start %s: port %d is in use".formatted(spec.getName(), port));
+            }
+        }
+    }
+
+    private String getDataDirectoryOption() {
+        return "--data-dir=" + getDataDirectory();
+    }
+
+    private Path getPidFile() {
+        return clusterDirectory.resolve(spec.getName() + ".pid");
+    }
+
+    private static String readText(Path file) {
+        try {
+            return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.arimadb.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.arimadb.cli.Main;
+import io.arimadb.cli.server.Machine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/**
+ * Builds the command lines of a local cluster's processes.
+ *
+ * @param temporary whether the processes exit when this process does
+ */
+record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordFile, boolean temporary) {
+    private static final long MIN_PROCESS_MEMORY_BYTES = 1L << 30;
+
+    List<String> buildCommand(NodeSpec node) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(getJavaOptions(node));
+        command.add(Main.class.getName());
+        command.add(node.role().getName());
+        command.add("--bind=" + LocalCluster.HOST);
+        command.add("--rpc-port=" + node.rpcPort());
+        command.add("--http-port=" + node.httpPort());
+        command.add("--coordinators=" + getCoordinatorAddresses(NodeSpec::rpcPort));
+        command.addAll(node.role() == Role.COORDINATOR ? getCoordinatorOptions(node) : getWorkerOptions(node));
+        if (temporary) {
+            command.add("--parent-pid=" + ProcessHandle.current().pid());
+        }
+        command.addAll(settings.getCommandOptions(node));
+        return command;
+    }
+
+    private List<String> getJavaOptions(NodeSpec node) throws IOException {
+        List<String> options =
+                new ArrayList<>(Resources.readLines(Resources.getResource(NodeCommands.class, "jvm.options"), UTF_8));
+        options.removeIf(line -> !line.startsWith("-"));
+        int coreShareCount =
+                node.role() == Role.WORKER ? cluster.getNodes(Role.WORKER).size() : 1;
+        options.add("-XX:ActiveProcessorCount=" + Math.ceilDiv(settings.getCoreCount(), coreShareCount));
+        options.add("-XX:MaxRAM=" + getProcessMemoryBytes());
+        options.addAll(Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault("ARIMADB_JAVA_OPTIONS", "")));
+        options.addAll(settings.getJavaOptions(node));
+        return options;
+    }
+
+    private List<String> getCoordinatorOptions(NodeSpec node) {
+        return List.of(
+                "--index=" + node.index(),
+                "--port=" + node.sqlPort(),
+                "--raft-port=" + node.raftPort(),
+                "--raft-addresses=" + getCoordinatorAddresses(NodeSpec::raftPort),
+                "--replication-factor=" + cluster.replicationFactor(),
+                "--password-file=" + passwordFile);
+    }
+
+    private List<String> getWorkerOptions(NodeSpec node) {
+        return List.of(
+                "--advertise=" + getAdvertisedAddress(node, node.rpcPort()),
+                "--segments=" + cluster.segmentsPerWorker(),
+                "--memory-budget=" + Machine.getChunkBudgetBytes(getProcessMemoryBytes()));
+    }
+
+    private long getProcessMemoryBytes() {
+        return Math.max(
+                MIN_PROCESS_MEMORY_BYTES,
+                settings.getMemoryBytes() / cluster.nodes().size());
+    }
+
+    private String getCoordinatorAddresses(ToIntFunction<NodeSpec> port) {
+        return cluster.getNodes(Role.COORDINATOR).stream()
+                .map(node -> getAdvertisedAddress(node, port.applyAsInt(node)))
+                .collect(joining(","));
+    }
+
+    private String getAdvertisedAddress(NodeSpec node, int boundPort) {
+        return LocalCluster.HOST + ":" + settings.getAdvertisedPort(node, boundPort);
+    }
+}

@@ -1,0 +1,89 @@
+package io.arimadb.testing;
+
+import com.google.common.base.Verify;
+import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.cluster.LocalNode;
+import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.cli.server.Health;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** A coordinator or worker of a {@link ProcessCluster}, with the faults that a test can inject. */
+public final class ProcessNode {
+    private final LocalNode node;
+
+    ProcessNode(LocalNode node) {
+        this.node = node;
+    }
+
+    /** Returns the role, the index and the bound ports. */
+    public NodeSpec getSpec() {
+        return node.getSpec();
+    }
+
+    /** Returns the directory with all of the node's state. A test may delete or replace it while the node is down. */
+    public Path getDataDirectory() {
+        return node.getDataDirectory();
+    }
+
+    public Path getLogFile() {
+        return node.getLogFile();
+    }
+
+    /** Returns whether the process exists, paused or not. */
+    public boolean isRunning() {
+        return node.isRunning();
+    }
+
+    public boolean isHealthy() {
+        return Health.fetch(LocalCluster.HOST, getSpec().httpPort()).isHealthy();
+    }
+
+    public long getPid() {
+        return node.findProcess()
+                .orElseThrow(() -> new IllegalStateException(this + " is not running"))
+                .pid();
+    }
+
+    /** Sends SIGKILL and waits for the process to exit. */
+    public void kill() {
+        node.kill();
+    }
+
+    /** Sends SIGTERM and waits for the process to exit. */
+    public void stop() {
+        node.stop();
+    }
+
+    public void pause() {
+        sendSignal("STOP");
+    }
+
+    public void resume() {
+        sendSignal("CONT");
+    }
+
+    /**
+     * Kills the process if it is running and launches a new one. Does not wait for it to be ready, since that may need
+     * other nodes: see {@link #isHealthy} and {@link ProcessCluster#startStoppedNodes}.
+     */
+    public void restart() {
+        node.kill();
+        node.launch();
+    }
+
+    @Override
+    public String toString() {
+        return getSpec().getName();
+    }
+
+    private void sendSignal(String signal) {
+        try {
+            Process kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getPid()).start();
+            Verify.verify(kill.onExit().join().exitValue() == 0, "cannot send SIG%s to %s", signal, this);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
