@@ -1,0 +1,194 @@
+package io.arimadb.sql.type;
+
+import com.google.common.base.Ascii;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/**
+ * Parses ISO 8601 dates and times from the text in {@code bytes[start, end)}.
+ *
+ * <p>The grammar is {@code YYYY-MM-DD [HH:MM[:SS[.fraction]]] [Z | offset | zone name]}. It reads bytes directly because
+ * COPY calls it for every row.
+ */
+public final class DateTimeParser {
+    private static final int MAX_OFFSET_HOURS = 15;
+
+    private final byte[] bytes;
+    private final int start;
+    private final int end;
+    private final PgType type;
+    private int position;
+
+    private DateTimeParser(byte[] bytes, int start, int end, PgType type) {
+        this.bytes = bytes;
+        this.start = start;
+        this.end = end;
+        this.type = type;
+        this.position = start;
+    }
+
+    /** Returns days since 1970. A time and a zone are accepted and ignored. */
+    public static long parseDate(byte[] bytes, int start, int end) {
+        DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.DATE);
+        long epochDay = parser.readDate();
+        parser.readOptionalTime();
+        parser.readZone(ZoneOffset.UTC);
+        return epochDay;
+    }
+
+    /** Returns microseconds since midnight. A zone is accepted and ignored. */
+    static long parseTime(byte[] bytes, int start, int end) {
+        DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIME);
+        long micros = parser.readTime();
+        parser.readZone(ZoneOffset.UTC);
+        parser.checkField(micros < DateTimes.MICROS_PER_DAY);
+        return micros;
+    }
+
+    /** Returns local microseconds since 1970. A zone is accepted and ignored. */
+    public static long parseTimestamp(byte[] bytes, int start, int end) {
+        DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIMESTAMP);
+        long localMicros = parser.readDateTime();
+        parser.readZone(ZoneOffset.UTC);
+        return localMicros;
+    }
+
+    /** Returns microseconds since 1970 UTC. Text without a zone is in {@code defaultZone}. */
+    public static long parseTimestampWithZone(byte[] bytes, int start, int end, ZoneId defaultZone) {
+        DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIMESTAMPTZ);
+        long localMicros = parser.readDateTime();
+        ZoneId zone = parser.readZone(defaultZone);
+        if (zone instanceof ZoneOffset offset) {
+            return localMicros - offset.getTotalSeconds() * DateTimes.MICROS_PER_SECOND;
+        }
+        return DateTimes.toEpochMicros(DateTimes.toInstant(DateTimes.toLocalDateTime(localMicros), zone));
+    }
+
+    private long readDateTime() {
+        return readDate() * DateTimes.MICROS_PER_DAY + readOptionalTime();
+    }
+
+    private long readDate() {
+        skipSpaces();
+        int year = readNumber(4, 4);
+        boolean hasSeparator = acceptByte('-') || acceptByte('/');
+        int month = readNumber(hasSeparator ? 1 : 2, 2);
+        checkSyntax(!hasSeparator || acceptByte('-') || acceptByte('/'));
+        int day = readNumber(hasSeparator ? 1 : 2, 2);
+        checkField(year >= 1
+                && month >= 1
+                && month <= 12
+                && day >= 1
+                && day <= Month.of(month).length(Year.isLeap(year)));
+        return LocalDate.of(year, month, day).toEpochDay();
+    }
+
+    private long readOptionalTime() {
+        if (acceptByte('T')) {
+            return readTime();
+        }
+        checkSyntax(!hasDigit());
+        skipSpaces();
+        return hasDigit() ? readTime() : 0;
+    }
+
+    private long readTime() {
+        int hour = readNumber(1, 2);
+        checkSyntax(acceptByte(':'));
+        int minute = readNumber(1, 2);
+        int second = 0;
+        long fractionMicros = 0;
+        if (acceptByte(':')) {
+            second = readNumber(1, 2);
+            fractionMicros = acceptByte('.') ? readFractionMicros() : 0;
+        }
+        long micros = (hour * 3600L + minute * 60L + second) * DateTimes.MICROS_PER_SECOND + fractionMicros;
+        checkField(minute < 60 && second <= 60 && micros <= DateTimes.MICROS_PER_DAY);
+        return micros;
+    }
+
+    private long readFractionMicros() {
+        long nanos = 0;
+        for (long weight = 100_000_000; hasDigit(); weight /= 10) {
+            nanos += weight * (bytes[position++] - '0');
+        }
+        return (long) Math.rint(nanos / 1000.0);
+    }
+
+    /** Reads all the remaining text. */
+    private ZoneId readZone(ZoneId defaultZone) {
+        skipSpaces();
+        if (position == end) {
+            return defaultZone;
+        }
+        if (position + 1 == end && acceptByte('Z')) {
+            return ZoneOffset.UTC;
+        }
+        int sign = acceptByte('+') ? 1 : acceptByte('-') ? -1 : 0;
+        if (sign == 0) {
+            String name = TextValues.decodeUtf8(bytes, position, end).trim();
+            checkSyntax(!hasDigit());
+            return TimeZones.findTimeZone(Ascii.equalsIgnoreCase(name, "Z") ? "UTC" : name)
+                    .orElseThrow(this::createSyntaxError);
+        }
+        int hours = readNumber(1, 2);
+        int minutes = acceptByte(':') || hasDigit() ? readNumber(2, 2) : 0;
+        int seconds = acceptByte(':') ? readNumber(2, 2) : 0;
+        skipSpaces();
+        checkSyntax(position == end);
+        checkField(hours <= MAX_OFFSET_HOURS && minutes < 60 && seconds < 60);
+        return ZoneOffset.ofTotalSeconds(sign * (hours * 3600 + minutes * 60 + seconds));
+    }
+
+    private int readNumber(int minDigitCount, int maxDigitCount) {
+        int value = 0;
+        int digitCount = 0;
+        for (; digitCount < maxDigitCount && hasDigit(); digitCount++) {
+            value = value * 10 + bytes[position++] - '0';
+        }
+        checkSyntax(digitCount >= minDigitCount);
+        return value;
+    }
+
+    private boolean hasDigit() {
+        return position < end && bytes[position] >= '0' && bytes[position] <= '9';
+    }
+
+    private boolean acceptByte(char expected) {
+        boolean isMatch = position < end && bytes[position] == expected;
+        if (isMatch) {
+            position++;
+        }
+        return isMatch;
+    }
+
+    private void skipSpaces() {
+        while (position < end && (bytes[position] == ' ' || bytes[position] == '\t')) {
+            position++;
+        }
+    }
+
+    private void checkSyntax(boolean isValid) {
+        if (!isValid) {
+            throw createSyntaxError();
+        }
+    }
+
+    private ArimadbException createSyntaxError() {
+        return TextValues.createSyntaxError(type, TextValues.decodeUtf8(bytes, start, end));
+    }
+
+    private void checkField(boolean isValid) {
+        if (!isValid) {
+            throw new ArimadbException(
+                    ErrorCode.DATETIME_FIELD_OVERFLOW,
+                    "date/time field value out of range: "
+                            + TextValues.quoteForMessage(TextValues.decodeUtf8(bytes, start, end)));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.arimadb.sql.type;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+
+/** Converts between {@code java.time}, stored values (counted from 1970) and binary values (counted from 2000). */
+public final class DateTimes {
+    public static final long MICROS_PER_SECOND = 1_000_000;
+    public static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
+    public static final int POSTGRES_EPOCH_DAY = 10_957;
+    public static final long POSTGRES_EPOCH_MICROS = POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
+
+    /** Both bounds include one extra day, which a UTC offset can reach. */
+    private static final long MIN_EPOCH_DAY = LocalDate.of(0, 12, 31).toEpochDay();
+
+    private static final long MAX_EPOCH_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
+
+    private DateTimes() {}
+
+    public static long toEpochMicros(Instant instant) {
+        return Math.addExact(Math.multiplyExact(instant.getEpochSecond(), MICROS_PER_SECOND), instant.getNano() / 1000);
+    }
+
+    public static long toEpochMicros(LocalDateTime dateTime) {
+        return toEpochMicros(dateTime.toInstant(ZoneOffset.UTC));
+    }
+
+    public static Instant toInstant(long epochMicros) {
+        return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
+    }
+
+    /** Resolves a local time as PostgreSQL does: a repeated time means its second occurrence. */
+    public static Instant toInstant(LocalDateTime dateTime, ZoneId timeZone) {
+        return dateTime.atZone(timeZone).withLaterOffsetAtOverlap().toInstant();
+    }
+
+    public static LocalDateTime toLocalDateTime(long epochMicros) {
+        return LocalDateTime.ofInstant(toInstant(epochMicros), ZoneOffset.UTC);
+    }
+
+    /** Converts a binary date to days since 1970. */
+    public static long decodeDate(int postgresDay) {
+        checkRange(postgresDay, postgresDay);
+        return (long) postgresDay + POSTGRES_EPOCH_DAY;
+    }
+
+    /** Converts a binary timestamp to microseconds since 1970. */
+    public static long decodeTimestamp(long postgresMicros) {
+        checkRange(Math.floorDiv(postgresMicros, MICROS_PER_DAY), postgresMicros);
+        return postgresMicros + POSTGRES_EPOCH_MICROS;
+    }
+
+    private static void checkRange(long postgresDay, long binaryValue) {
+        long epochDay = postgresDay + POSTGRES_EPOCH_DAY;
+        if (epochDay < MIN_EPOCH_DAY || epochDay > MAX_EPOCH_DAY) {
+            throw new ArimadbException(
+                    ErrorCode.DATETIME_FIELD_OVERFLOW,
+                    "binary date/time value " + binaryValue + " is outside the years 1 to 9999");
+        }
+    }
+}

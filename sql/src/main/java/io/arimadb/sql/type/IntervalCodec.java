@@ -1,0 +1,118 @@
+package io.arimadb.sql.type;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The codec of {@code interval}. The text format is PostgreSQL's {@code IntervalStyle = postgres}. */
+final class IntervalCodec implements Codec {
+    private static final Pattern COMPONENT = Pattern.compile(
+            "\\s*+(?<sign>[+-]?)(?:(?<hours>\\d{1,10}):(?<minutes>\\d\\d?)(?::(?<seconds>\\d\\d?(?:\\.\\d{1,9})?))?"
+                    + "|(?<amount>\\d{1,18}(?:\\.\\d{1,18})?)\\s*+(?<unit>[a-z]++))");
+    private static final BigDecimal DAYS_PER_MONTH = BigDecimal.valueOf(30);
+
+    @Override
+    public String formatText(Object value, ZoneId timeZone) {
+        PgInterval interval = (PgInterval) value;
+        List<String> parts = new ArrayList<>();
+        addDatePart(parts, interval.months() / 12, "year");
+        addDatePart(parts, interval.months() % 12, "mon");
+        addDatePart(parts, interval.days(), "day");
+        if (interval.micros() != 0 || parts.isEmpty()) {
+            parts.add(formatSign(parts, interval.micros()) + DateTimeCodecs.formatTime(Math.abs(interval.micros())));
+        }
+        return String.join(" ", parts);
+    }
+
+    private static void addDatePart(List<String> parts, long amount, String unit) {
+        if (amount != 0) {
+            parts.add(formatSign(parts, amount) + Math.abs(amount) + ' ' + unit + (amount == 1 ? "" : "s"));
+        }
+    }
+
+    private static String formatSign(List<String> previousParts, long amount) {
+        if (amount < 0) {
+            return "-";
+        }
+        return !previousParts.isEmpty() && previousParts.getLast().startsWith("-") ? "+" : "";
+    }
+
+    @Override
+    public Object parseText(String text, ZoneId timeZone) {
+        String normalized = Ascii.toLowerCase(text.strip());
+        Matcher matcher = COMPONENT.matcher(normalized);
+        PgInterval sum = new PgInterval(0, 0, 0);
+        int position = 0;
+        do {
+            checkArgument(matcher.region(position, normalized.length()).lookingAt());
+            PgInterval component = parseComponent(matcher);
+            int sign = matcher.group("sign").equals("-") ? -1 : 1;
+            sum = new PgInterval(
+                    Math.addExact(sum.months(), sign * component.months()),
+                    Math.addExact(sum.days(), sign * component.days()),
+                    Math.addExact(sum.micros(), sign * component.micros()));
+            position = matcher.end();
+        } while (position < normalized.length());
+        return sum;
+    }
+
+    private static PgInterval parseComponent(Matcher matcher) {
+        if (matcher.group("hours") != null) {
+            long minutes = 60 * Long.parseLong(matcher.group("hours")) + Long.parseLong(matcher.group("minutes"));
+            BigDecimal seconds = new BigDecimal(Objects.requireNonNullElse(matcher.group("seconds"), "0"));
+            return scaleUnit(seconds.add(BigDecimal.valueOf(60 * minutes)), 0, 0, DateTimes.MICROS_PER_SECOND);
+        }
+        BigDecimal amount = new BigDecimal(matcher.group("amount"));
+        return switch (matcher.group("unit")) {
+            case "y", "year", "years" -> scaleUnit(amount, 12, 0, 0);
+            case "mon", "mons", "month", "months" -> scaleUnit(amount, 1, 0, 0);
+            case "w", "week", "weeks" -> scaleUnit(amount, 0, 7, 0);
+            case "d", "day", "days" -> scaleUnit(amount, 0, 1, 0);
+            case "h", "hour", "hours" -> scaleUnit(amount, 0, 0, 3600 * DateTimes.MICROS_PER_SECOND);
+            case "m", "min", "mins", "minute", "minutes" -> scaleUnit(amount, 0, 0, 60 * DateTimes.MICROS_PER_SECOND);
+            case "s", "sec", "secs", "second", "seconds" -> scaleUnit(amount, 0, 0, DateTimes.MICROS_PER_SECOND);
+            case "ms", "millisecond", "milliseconds" -> scaleUnit(amount, 0, 0, 1000);
+            case "us", "microsecond", "microseconds" -> scaleUnit(amount, 0, 0, 1);
+            default -> throw new IllegalArgumentException("unknown interval unit " + matcher.group("unit"));
+        };
+    }
+
+    /** Multiplies a unit by {@code amount}; the fraction of each field carries into the next smaller field. */
+    private static PgInterval scaleUnit(BigDecimal amount, int unitMonths, int unitDays, long unitMicros) {
+        BigDecimal months = amount.multiply(BigDecimal.valueOf(unitMonths));
+        BigDecimal days = amount.multiply(BigDecimal.valueOf(unitDays))
+                .add(months.remainder(BigDecimal.ONE).multiply(DAYS_PER_MONTH));
+        BigDecimal micros = amount.multiply(BigDecimal.valueOf(unitMicros))
+                .add(days.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(DateTimes.MICROS_PER_DAY)));
+        return new PgInterval(
+                months.toBigInteger().intValueExact(),
+                days.toBigInteger().intValueExact(),
+                micros.setScale(0, RoundingMode.HALF_EVEN).longValueExact());
+    }
+
+    @Override
+    public byte[] encodeBinary(Object value) {
+        PgInterval interval = (PgInterval) value;
+        return ByteBuffer.allocate(16)
+                .putLong(interval.micros())
+                .putInt(interval.days())
+                .putInt(interval.months())
+                .array();
+    }
+
+    @Override
+    public Object decodeBinary(ByteBuffer input) {
+        long micros = input.getLong();
+        int days = input.getInt();
+        return new PgInterval(input.getInt(), days, micros);
+    }
+}
