@@ -1,0 +1,16 @@
+package io.arimadb.sql.query;
+
+import org.jspecify.annotations.Nullable;
+
+/** A stream of result rows, used by one thread at a time. */
+public interface RowCursor extends AutoCloseable {
+    /** Advances to the next row, and returns false after the last. Interrupting the thread cancels the query. */
+    boolean next();
+
+    /** Returns a value of the current row, of the Java class that its column's type names. Indexes start at 0. */
+    @Nullable
+    Object getValue(int columnIndex);
+
+    @Override
+    void close();
+}
