@@ -1,0 +1,39 @@
+package io.arimadb.coordinator.membership;
+
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.SegmentUsage;
+import java.util.List;
+
+/**
+ * A worker's registration and its latest heartbeat. Before the first heartbeat, the numbers are 0 and {@code segments}
+ * is empty.
+ *
+ * @param draining whether the worker is being decommissioned, and so takes no new data
+ * @param bootId changes whenever the worker's process restarts
+ * @param lostBlockCount increases whenever the process finds a block to be corrupt or missing
+ */
+public record WorkerStatus(
+        int id,
+        NodeAddress address,
+        boolean live,
+        boolean draining,
+        long bootId,
+        int coreCount,
+        long lostBlockCount,
+        List<SegmentUsage> segments) {
+
+    public long getMemoryBudgetBytes() {
+        return segments.stream().mapToLong(SegmentUsage::getMemoryBudgetBytes).sum();
+    }
+
+    public long getFreeDiskBytes() {
+        return segments.stream()
+                .mapToLong(segment -> Math.max(0, segment.getDiskBudgetBytes() - segment.getDiskUsedBytes()))
+                .sum();
+    }
+
+    /** Returns whether new data may be placed on this worker. */
+    public boolean isWritable() {
+        return live && !draining;
+    }
+}

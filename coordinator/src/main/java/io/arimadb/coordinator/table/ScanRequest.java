@@ -1,0 +1,21 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.storage.KeyRange;
+import java.util.List;
+
+/**
+ * Selects rows of a table.
+ *
+ * @param columnIndexes the columns of the result, in order; may be empty
+ * @param limit the maximum number of rows, or {@link #NO_LIMIT}
+ */
+public record ScanRequest(String tableName, List<Integer> columnIndexes, KeyRange range, RowOrder order, long limit) {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    /** The order of the result by the time column. */
+    public enum RowOrder {
+        UNORDERED,
+        ASCENDING,
+        DESCENDING
+    }
+}

@@ -1,0 +1,7 @@
+package io.arimadb.coordinator.table;
+
+/** The entry point for reading and writing tables. Thread-safe. */
+public interface TableService {
+    /** Starts a transaction of {@code user}. It uses no cluster resources until its first write. */
+    Transaction begin(String user);
+}

@@ -1,0 +1,74 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.SeriesSpecMessage;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.util.function.LongConsumer;
+
+/**
+ * A sequence of writes that take effect together, in statement order, at the commit. Reads are READ COMMITTED and
+ * include the transaction's own writes.
+ *
+ * <p>{@link #append}, {@link #reserveBlock} and {@link #addBlock} may be called from many threads at once. Other methods
+ * are called by one thread at a time, after those calls have returned. Only the owner of a table or an administrator
+ * may change it. After any failure, the caller aborts the transaction.
+ */
+public interface Transaction extends AutoCloseable {
+    /** Creates a table that the transaction's user owns, or throws {@code DUPLICATE_TABLE}. */
+    void createTable(String tableName, TableSchema schema);
+
+    void dropTable(String tableName);
+
+    void truncateTable(String tableName);
+
+    /**
+     * Returns the schema that {@link #append} expects, or throws {@code UNDEFINED_TABLE} or
+     * {@code INSUFFICIENT_PRIVILEGE}. Only the first call for a table reads the catalog.
+     */
+    TableSchema getWritableSchema(String tableName);
+
+    /**
+     * Buffers rows that have all columns of the table. Full blocks are written in the background, and this call blocks
+     * while too many are in flight. A write failure is thrown by a later call, at the latest by {@link #commit}.
+     */
+    void append(String tableName, RowBatch rows);
+
+    /** Deletes the rows whose keys are in {@code range}, and returns their count. */
+    long deleteRange(String tableName, KeyRange range);
+
+    /**
+     * Creates the table {@code (ts bigint, value double precision)} and has the workers fill it.
+     *
+     * @param progressListener receives the number of rows written so far, on the calling thread
+     */
+    void generateTable(String tableName, SeriesSpecMessage series, LongConsumer progressListener);
+
+    /**
+     * Reserves an id and replicas for a block that a worker will write. A block that is never passed to
+     * {@link #addBlock} is garbage-collected, so a retry reserves a new one.
+     */
+    BlockTarget reserveBlock(String tableName);
+
+    /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
+    void addBlock(String tableName, WrittenBlock block);
+
+    /** Returns the tables as of now, with this transaction's writes. One statement uses one view. */
+    ReadView openView();
+
+    /**
+     * Returns once all rows are durable on {@code replication_factor} workers and the commit record is durable on a
+     * majority of coordinators. After a failure other than {@code OUTCOME_UNKNOWN}, nothing was committed.
+     */
+    void commit();
+
+    /** Discards the writes. Does nothing after a commit or an abort, and never throws. */
+    void abort();
+
+    @Override
+    default void close() {
+        abort();
+    }
+}
