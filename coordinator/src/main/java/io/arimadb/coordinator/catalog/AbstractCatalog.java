@@ -1,0 +1,168 @@
+package io.arimadb.coordinator.catalog;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.CommandOutcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The part of a catalog that does not depend on how records reach the log: numbering, outcomes and listeners. */
+public abstract class AbstractCatalog implements Catalog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AbstractCatalog.class);
+
+    private final int coordinatorId;
+    private final long bootId = UUID.randomUUID().getLeastSignificantBits();
+    private final ConcurrentSkipListSet<Long> pendingSequences = new ConcurrentSkipListSet<>();
+    private final List<Consumer<CatalogState>> listeners = new CopyOnWriteArrayList<>();
+    private final Map<CompletableFuture<CatalogState>, Predicate<CatalogState>> watches = new ConcurrentHashMap<>();
+    private final Object publicationLock = new Object();
+    private long lastSequence;
+    private volatile CatalogState state = CatalogState.EMPTY;
+
+    protected AbstractCatalog(int coordinatorId) {
+        this.coordinatorId = coordinatorId;
+    }
+
+    /** Appends {@code record} at least once, and returns when the local state includes it. */
+    protected abstract void appendRecord(CatalogRecord record);
+
+    @Override
+    public final int getCoordinatorId() {
+        return coordinatorId;
+    }
+
+    @Override
+    public final CatalogState getLocalState() {
+        return state;
+    }
+
+    @Override
+    public final long execute(CatalogCommand command) {
+        return executeAsLeader(0, command);
+    }
+
+    @Override
+    public long executeAsLeader(long epoch, CatalogCommand command) {
+        return executeInSession(epoch, command);
+    }
+
+    @Override
+    public final CatalogState waitUntil(Predicate<CatalogState> condition, Duration timeout) {
+        CompletableFuture<CatalogState> watch = watchState(condition);
+        try {
+            Blocking.await(watch.completeOnTimeout(CatalogState.EMPTY, timeout.toMillis(), TimeUnit.MILLISECONDS));
+            return state;
+        } finally {
+            watch.cancel(false);
+        }
+    }
+
+    @Override
+    public final Registration addChangeListener(Consumer<CatalogState> listener) {
+        synchronized (publicationLock) {
+            listeners.add(listener);
+            listener.accept(state);
+        }
+        return () -> listeners.remove(listener);
+    }
+
+    /** Logs this boot, which aborts the transactions of earlier boots. No other command is accepted before it. */
+    protected final void startSession() {
+        long previousBootId = CatalogStateMachine.getBootId(state, coordinatorId);
+        if (previousBootId != bootId) {
+            executeInSession(
+                    0,
+                    CatalogCommand.newBuilder()
+                            .setStartSession(
+                                    CatalogCommand.StartSession.newBuilder().setPreviousBootId(previousBootId))
+                            .build());
+        }
+    }
+
+    /** Returns a future of the first local state that satisfies {@code condition}. Cancel it to stop watching. */
+    protected final CompletableFuture<CatalogState> watchState(Predicate<CatalogState> condition) {
+        CompletableFuture<CatalogState> watch = new CompletableFuture<>();
+        watches.put(watch, condition);
+        var _ = watch.whenComplete((_, _) -> watches.remove(watch));
+        completeWatch(watch, condition);
+        return watch;
+    }
+
+    /** Makes {@code newState} the local state, unless it is older, as it is while the log is replayed. */
+    protected final void publishState(CatalogState newState) {
+        synchronized (publicationLock) {
+            if (newState.getLogIndex() <= state.getLogIndex()) {
+                return;
+            }
+            state = newState;
+            listeners.forEach(this::notifyListener);
+        }
+        watches.forEach(this::completeWatch);
+    }
+
+    @CanIgnoreReturnValue
+    private long executeInSession(long epoch, CatalogCommand command) {
+        CatalogRecord record = createRecord(epoch, command);
+        try {
+            appendRecord(record);
+            CommandOutcome outcome =
+                    CatalogStateMachine.findOutcome(state, record).orElseThrow();
+            if (!outcome.getErrorCode().isEmpty()) {
+                throw new ArimadbException(ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
+            }
+            return outcome.getResult();
+        } finally {
+            pendingSequences.remove(record.getSequence());
+        }
+    }
+
+    private synchronized CatalogRecord createRecord(long epoch, CatalogCommand command) {
+        pendingSequences.add(++lastSequence);
+        return CatalogRecord.newBuilder()
+                .setFormatVersion(CatalogStateMachine.FORMAT_VERSION)
+                .setCoordinatorId(coordinatorId)
+                .setBootId(bootId)
+                .setSequence(lastSequence)
+                .setFirstPendingSequence(pendingSequences.first())
+                .setEpoch(epoch)
+                .setTimeMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
+                .setCommand(command)
+                .build();
+    }
+
+    private void completeWatch(CompletableFuture<CatalogState> watch, Predicate<CatalogState> condition) {
+        CatalogState current = state;
+        try {
+            if (condition.test(current)) {
+                watch.complete(current);
+            }
+        } catch (RuntimeException exception) {
+            watch.completeExceptionally(exception);
+        }
+    }
+
+    private void notifyListener(Consumer<CatalogState> listener) {
+        try {
+            listener.accept(state);
+        } catch (RuntimeException exception) {
+            LOGGER.error("A catalog change listener failed", exception);
+        }
+    }
+}

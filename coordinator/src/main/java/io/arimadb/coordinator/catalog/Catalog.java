@@ -1,0 +1,69 @@
+package io.arimadb.coordinator.catalog;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.rpc.proto.CatalogCommand;
+import java.time.Duration;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The cluster's replicated metadata. Calls block. They throw {@code UNAVAILABLE} if no majority of coordinators
+ * answers within the timeout, and {@code QUERY_CANCELED} when the calling thread is interrupted.
+ */
+public interface Catalog {
+    /** Returns a state that includes every command acknowledged, on any coordinator, before this call. */
+    CatalogState read();
+
+    /**
+     * Returns this coordinator's latest state without waiting. It holds only committed commands, but may lag, and is
+     * {@link CatalogState#EMPTY} at startup.
+     */
+    CatalogState getLocalState();
+
+    /**
+     * Applies a command from {@link CatalogCommands} exactly once, retrying across leader changes. On return, the local
+     * state includes it.
+     *
+     * @return the result that the command's factory method documents, otherwise 0
+     * @throws ArimadbException the state machine's refusal, which changed nothing; or {@code OUTCOME_UNKNOWN} after a
+     *     timeout or an interruption, in which case the command may still take effect
+     */
+    @CanIgnoreReturnValue
+    long execute(CatalogCommand command);
+
+    /** As {@link #execute}, but fails with {@code UNAVAILABLE} and has no effect if {@code epoch} has ended. */
+    @CanIgnoreReturnValue
+    long executeAsLeader(long epoch, CatalogCommand command);
+
+    /** Waits until the local state satisfies {@code condition} or the timeout expires, and returns the state. */
+    CatalogState waitUntil(Predicate<CatalogState> condition, Duration timeout);
+
+    /** Calls {@code listener} with the current local state and then with each new one, in order. It must not block. */
+    Registration addChangeListener(Consumer<CatalogState> listener);
+
+    /** Runs {@code service} whenever this coordinator is the leader, starting now if it already is. */
+    void addLeaderService(LeaderService service);
+
+    /** Returns this coordinator's zero-based index in the list of coordinators. */
+    int getCoordinatorId();
+
+    /** Returns the leader as this coordinator last saw it. */
+    OptionalInt getLeaderId();
+
+    /** Ends a subscription or a service. */
+    interface Registration extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Work that only the leader does. */
+    interface LeaderService {
+        /**
+         * Starts the work without blocking. The local state already includes all commands of earlier epochs.
+         *
+         * @return closed when leadership ends or the catalog closes
+         */
+        Registration start(long epoch);
+    }
+}

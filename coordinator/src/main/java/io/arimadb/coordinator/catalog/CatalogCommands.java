@@ -1,0 +1,180 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredWorker;
+import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the commands of {@link Catalog#execute}. An {@code actor} is the user whose privileges are checked. */
+public final class CatalogCommands {
+    private CatalogCommands() {}
+
+    /** Sets the cluster's identity and creates its first administrator. It has no effect on an existing cluster. */
+    public static CatalogCommand createCluster(String clusterId, int replicationFactor, String administratorVerifier) {
+        return CatalogCommand.newBuilder()
+                .setCreateCluster(CatalogCommand.CreateCluster.newBuilder()
+                        .setClusterId(clusterId)
+                        .setReplicationFactor(replicationFactor)
+                        .setAdministratorVerifier(administratorVerifier))
+                .build();
+    }
+
+    public static CatalogCommand createUser(String actor, User user) {
+        return CatalogCommand.newBuilder()
+                .setCreateUser(buildUserChange(actor, user.name())
+                        .setVerifier(user.verifier())
+                        .setAdministrator(user.isAdministrator()))
+                .build();
+    }
+
+    /** Changes the attributes that are not null. Users may change their own verifier; the rest needs an administrator. */
+    public static CatalogCommand alterUser(
+            String actor, String name, @Nullable String verifier, @Nullable Boolean isAdministrator) {
+        CatalogCommand.ChangeUser.Builder change = buildUserChange(actor, name);
+        Optional.ofNullable(verifier).ifPresent(change::setVerifier);
+        Optional.ofNullable(isAdministrator).ifPresent(change::setAdministrator);
+        return CatalogCommand.newBuilder().setAlterUser(change).build();
+    }
+
+    /** Refused for a user who owns a table, and for the last administrator. */
+    public static CatalogCommand dropUser(String actor, String name) {
+        return CatalogCommand.newBuilder()
+                .setDropUser(buildUserChange(actor, name))
+                .build();
+    }
+
+    /**
+     * The result is the worker's id. A known {@code diskId} keeps its id and state and takes the new address; an unknown
+     * one takes over the id of the worker at its address, if that is not removed, or gets a new id, and is active.
+     */
+    public static CatalogCommand registerWorker(NodeAddress address, String diskId) {
+        return CatalogCommand.newBuilder()
+                .setRegisterWorker(
+                        CatalogMessages.toMessage(new WorkerEntry(0, address, diskId, WorkerState.ACTIVE, 0)))
+                .build();
+    }
+
+    /** {@link WorkerState#REMOVED} is refused while the catalog lists a replica on the worker. */
+    public static CatalogCommand setWorkerState(int workerId, WorkerState state) {
+        return CatalogCommand.newBuilder()
+                .setSetWorkerState(StoredWorker.newBuilder().setId(workerId).setState(state.name()))
+                .build();
+    }
+
+    /** The result is the transaction id. A restart of the executing coordinator aborts the transaction. */
+    public static CatalogCommand beginTransaction() {
+        return beginTransaction(List.of());
+    }
+
+    /** Also keeps every block that the given tables have from now on, until the transaction closes. */
+    public static CatalogCommand beginTransaction(Collection<Long> pinnedTableIds) {
+        return CatalogCommand.newBuilder()
+                .setBeginTransaction(
+                        CatalogCommand.BeginTransaction.newBuilder().addAllPinnedTableIds(pinnedTableIds))
+                .build();
+    }
+
+    /**
+     * Applies statements from {@link TableStatements} atomically and in order, adds 1 to the version of each table that
+     * they change, and closes the transaction. A refused commit leaves the transaction open.
+     */
+    public static CatalogCommand commitTransaction(long transactionId, String actor, List<TableStatement> statements) {
+        return CatalogCommand.newBuilder()
+                .setCommitTransaction(CatalogCommand.CommitTransaction.newBuilder()
+                        .setTransactionId(transactionId)
+                        .setActor(actor)
+                        .addAllStatements(statements))
+                .build();
+    }
+
+    /** Has no effect on a closed transaction. */
+    public static CatalogCommand abortTransaction(long transactionId) {
+        return CatalogCommand.newBuilder().setAbortTransaction(transactionId).build();
+    }
+
+    /**
+     * Commits a repair and closes its transaction. Skips a change whose block is unknown, that adds a removed worker, or
+     * that would leave no replica.
+     */
+    public static CatalogCommand changeReplicas(long transactionId, List<ReplicaChange> changes) {
+        CatalogCommand.ChangeReplicas.Builder command =
+                CatalogCommand.ChangeReplicas.newBuilder().setTransactionId(transactionId);
+        for (ReplicaChange change : changes) {
+            command.addChangesBuilder()
+                    .setBlockId(CatalogMessages.toMessage(change.blockId()))
+                    .addAllAddedWorkerIds(change.addedWorkerIds())
+                    .addAllRemovedWorkerIds(change.removedWorkerIds());
+        }
+        return CatalogCommand.newBuilder().setChangeReplicas(command).build();
+    }
+
+    /**
+     * Commits a compaction and closes its transaction. {@code addedBlocks} must hold exactly the rows of {@code
+     * removedBlockIds} that are visible in {@code base}. Later tombstones still apply to them, and tombstones that no
+     * longer apply to any block are dropped. The table keeps its version. Fails with {@code SERIALIZATION_FAILURE} if a
+     * removed block has left the table.
+     */
+    public static CatalogCommand replaceBlocks(
+            long transactionId,
+            TableSnapshot base,
+            Collection<BlockId> removedBlockIds,
+            List<WrittenBlock> addedBlocks) {
+        CatalogCommand.ReplaceBlocks.Builder command = CatalogCommand.ReplaceBlocks.newBuilder()
+                .setTransactionId(transactionId)
+                .setTableName(base.name())
+                .setTableId(base.id())
+                .setBaseVersion(base.version());
+        removedBlockIds.forEach(blockId -> command.addRemovedBlockIds(CatalogMessages.toMessage(blockId)));
+        command.addAllAddedBlocks(addedBlocks);
+        return CatalogCommand.newBuilder().setReplaceBlocks(command).build();
+    }
+
+    /** Turns retired blocks into garbage, skipping those not in {@link CatalogState#getReleasableBlocks}. */
+    public static CatalogCommand releaseBlocks(Collection<BlockId> blockIds) {
+        CatalogCommand.ReleaseBlocks.Builder command = CatalogCommand.ReleaseBlocks.newBuilder();
+        blockIds.forEach(blockId -> command.addBlockIds(CatalogMessages.toMessage(blockId)));
+        return CatalogCommand.newBuilder().setReleaseBlocks(command).build();
+    }
+
+    /** Pins the table's current snapshot. The result is the search id: the earlier one if the request id repeats. */
+    public static CatalogCommand submitSearch(SearchDefinition definition) {
+        return CatalogCommand.newBuilder().setSubmitSearch(definition).build();
+    }
+
+    /** Skips fits that have already finished. */
+    public static CatalogCommand finishFits(List<FitOutcome> outcomes) {
+        return CatalogCommand.newBuilder()
+                .setFinishFits(CatalogCommand.FinishFits.newBuilder().addAllOutcomes(outcomes))
+                .build();
+    }
+
+    /** Fails the running fits of a search. */
+    public static CatalogCommand cancelSearch(String actor, long searchId) {
+        return CatalogCommand.newBuilder()
+                .setCancelSearch(buildSearchChange(actor, searchId))
+                .build();
+    }
+
+    /** Deletes a finished search with its models. */
+    public static CatalogCommand deleteSearch(String actor, long searchId) {
+        return CatalogCommand.newBuilder()
+                .setDeleteSearch(buildSearchChange(actor, searchId))
+                .build();
+    }
+
+    private static CatalogCommand.ChangeUser.Builder buildUserChange(String actor, String name) {
+        return CatalogCommand.ChangeUser.newBuilder().setActor(actor).setName(name);
+    }
+
+    private static CatalogCommand.ChangeSearch.Builder buildSearchChange(String actor, long searchId) {
+        return CatalogCommand.ChangeSearch.newBuilder().setActor(actor).setSearchId(searchId);
+    }
+}

@@ -1,0 +1,172 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.storage.BlockId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.pcollections.PSortedMap;
+
+/** The immutable catalog after some prefix of the log. Successive states share structure, so holding one is cheap. */
+public final class CatalogState {
+    public static final CatalogState EMPTY = new CatalogState(new StateBuilder());
+
+    final long logIndex;
+    final ClusterSettings settings;
+    final PSortedMap<Integer, Session> sessions;
+    final UserRegistry users;
+    final WorkerRegistry workers;
+    final TransactionRegistry transactions;
+    final PSortedMap<String, TableSnapshot> tables;
+    final long lastTableId;
+    final BlockRegistry blocks;
+    final SearchRegistry searches;
+
+    CatalogState(StateBuilder builder) {
+        logIndex = builder.logIndex;
+        settings = builder.settings;
+        sessions = builder.sessions;
+        users = builder.users;
+        workers = builder.workers;
+        transactions = builder.transactions;
+        tables = builder.tables;
+        lastTableId = builder.lastTableId;
+        blocks = builder.blocks;
+        searches = builder.searches;
+    }
+
+    /** Returns the log index of the last applied record, which orders states across coordinators. */
+    public long getLogIndex() {
+        return logIndex;
+    }
+
+    /** Returns the cluster's random identity, which is empty until the cluster is created. */
+    public String getClusterId() {
+        return settings.clusterId();
+    }
+
+    public int getReplicationFactor() {
+        return settings.replicationFactor();
+    }
+
+    public Collection<User> getUsers() {
+        return users.usersByName().values();
+    }
+
+    public Optional<User> findUser(String name) {
+        return Optional.ofNullable(users.usersByName().get(name));
+    }
+
+    /** Throws {@code INSUFFICIENT_PRIVILEGE}, naming {@code action}, unless {@code actor} is an administrator. */
+    public void checkAdministrator(String actor, String action) {
+        users.checkAdministrator(actor, action);
+    }
+
+    /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} may change {@code table}. A commit checks again. */
+    public void checkOwner(String actor, TableSnapshot table) {
+        users.checkOwner(actor, table.owner(), "table \"" + table.name() + "\"");
+    }
+
+    /** Returns all workers in id order, including removed ones. */
+    public Collection<WorkerEntry> getWorkers() {
+        return workers.workersById().values();
+    }
+
+    public Optional<WorkerEntry> findWorker(int workerId) {
+        return Optional.ofNullable(workers.workersById().get(workerId));
+    }
+
+    public Optional<WorkerEntry> findWorkerByDiskId(String diskId) {
+        return workers.findByDiskId(diskId);
+    }
+
+    public Collection<OpenTransaction> getOpenTransactions() {
+        return transactions.open().values();
+    }
+
+    /** Returns all tables in name order. */
+    public Collection<TableSnapshot> getTables() {
+        return tables.values();
+    }
+
+    public Optional<TableSnapshot> findTable(String name) {
+        return Optional.ofNullable(tables.get(name));
+    }
+
+    /** Throws {@code UNDEFINED_TABLE} if there is no such table. */
+    public TableSnapshot getTable(String name) {
+        return findTable(name)
+                .orElseThrow(() ->
+                        new ArimadbException(ErrorCode.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name)));
+    }
+
+    /** Returns the tables and replicas as a transaction sees them after {@code statements}, or throws as its commit would. */
+    public CatalogState previewStatements(String actor, List<TableStatement> statements) {
+        StateBuilder builder = new StateBuilder(this);
+        new TableEditor(this, builder).applyStatements(actor, statements);
+        return new CatalogState(builder);
+    }
+
+    /** Returns the workers that hold a block of a table or a retired block; empty for any other block. */
+    public List<Integer> getReplicas(BlockId blockId) {
+        return blocks.replicas().getOrDefault(blockId, List.of());
+    }
+
+    /** Returns the workers of every block that is in a table or retired. */
+    public Map<BlockId, List<Integer>> getAllReplicas() {
+        return blocks.replicas();
+    }
+
+    /** Returns the retired blocks that no running search and no open transaction pins. */
+    public List<BlockId> getReleasableBlocks() {
+        return blocks.retired().keySet().stream().filter(this::isReleasable).toList();
+    }
+
+    /**
+     * Returns whether the block's transaction is closed and nothing references the block. Once true, it stays true, so
+     * a lagging state is safe to ask.
+     */
+    public boolean isGarbage(BlockId blockId) {
+        return transactions.isClosed(blockId.transactionId())
+                && !blocks.replicas().containsKey(blockId);
+    }
+
+    /** Returns all searches in id order. */
+    public Collection<Search> getSearches() {
+        return searches.searchesById().values();
+    }
+
+    public Optional<Search> findSearch(long searchId) {
+        return Optional.ofNullable(searches.searchesById().get(searchId));
+    }
+
+    /** Throws {@code UNDEFINED_OBJECT} if there is no such search. */
+    public Search getSearch(long searchId) {
+        return searches.getSearch(searchId);
+    }
+
+    public Optional<Search> findSearchOfFit(long fitId) {
+        return searches.findSearchOfFit(fitId);
+    }
+
+    public Optional<Search> findSearchOfRequest(String owner, String requestId) {
+        return searches.findSearchOfRequest(new SearchRegistry.RequestKey(owner, requestId));
+    }
+
+    /** Returns the snapshot of each search that has a running fit, by ascending search id. */
+    public Map<Long, TableSnapshot> getPinnedSnapshots() {
+        return searches.pinnedSnapshots();
+    }
+
+    boolean isReleasable(BlockId blockId) {
+        RetiredBlock block = blocks.retired().get(blockId);
+        return block != null
+                && !transactions.isPinned(block)
+                && searches.pinnedSnapshots().values().stream()
+                        .noneMatch(table -> table.id() == block.tableId()
+                                && table.blocksById().containsKey(blockId));
+    }
+}

@@ -1,0 +1,99 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.CommandOutcome;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The catalog's transition function. It is pure: the next state depends only on the state and the log entry. */
+public final class CatalogStateMachine {
+    /** Increase this whenever a record could be applied differently, such as when a command is added. */
+    public static final int FORMAT_VERSION = 1;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStateMachine.class);
+
+    private CatalogStateMachine() {}
+
+    /**
+     * Applies the record of the log entry at {@code term} and {@code logIndex}. Duplicates, and records of a boot that
+     * has ended, have no effect.
+     *
+     * @throws ArimadbException if a newer release wrote the record; skipping it would make the replicas diverge
+     */
+    public static CatalogState applyRecord(CatalogState state, CatalogRecord record, long term, long logIndex) {
+        if (record.getFormatVersion() > FORMAT_VERSION) {
+            throw new ArimadbException(
+                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
+                    "catalog record %d has format version %d; this release reads up to %d"
+                            .formatted(logIndex, record.getFormatVersion(), FORMAT_VERSION));
+        }
+        Session session = findSession(state, record);
+        StateBuilder next = session != null && session.isNewCommand(record)
+                ? applyCommand(state, session, record, term)
+                : new StateBuilder(state);
+        next.logIndex = logIndex;
+        return new CatalogState(next);
+    }
+
+    /** Returns the outcome of a record that its sender still waits for, once {@code state} includes it. */
+    public static Optional<CommandOutcome> findOutcome(CatalogState state, CatalogRecord record) {
+        return Optional.ofNullable(state.sessions.get(record.getCoordinatorId()))
+                .filter(session -> session.bootId() == record.getBootId())
+                .map(session -> session.outcomes().get(record.getSequence()));
+    }
+
+    /** Returns the coordinator's latest logged boot, or 0 if it has none. */
+    public static long getBootId(CatalogState state, int coordinatorId) {
+        Session session = state.sessions.get(coordinatorId);
+        return session == null ? 0 : session.bootId();
+    }
+
+    private static @Nullable Session findSession(CatalogState state, CatalogRecord record) {
+        CatalogCommand command = record.getCommand();
+        if (command.hasStartSession()
+                && command.getStartSession().getPreviousBootId() == getBootId(state, record.getCoordinatorId())) {
+            return new Session(record.getBootId(), 0, TreePMap.empty());
+        }
+        return state.sessions.get(record.getCoordinatorId());
+    }
+
+    private static StateBuilder applyCommand(CatalogState state, Session session, CatalogRecord record, long term) {
+        StateBuilder next = new StateBuilder(state);
+        CommandOutcome.Builder outcome = CommandOutcome.newBuilder();
+        try {
+            checkEpoch(record, term);
+            outcome.setResult(CommandExecutor.executeCommand(state, next, record));
+        } catch (RuntimeException exception) {
+            ArimadbException refusal = toRefusal(exception, record);
+            outcome.setErrorCode(refusal.getCode().name()).setErrorMessage(refusal.getMessage());
+            next = new StateBuilder(state);
+        }
+        next.sessions = next.sessions.plus(record.getCoordinatorId(), session.withOutcome(record, outcome.build()));
+        return next;
+    }
+
+    private static void checkEpoch(CatalogRecord record, long term) {
+        if (record.getEpoch() != 0 && record.getEpoch() != term) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "leader epoch %d has ended; the current epoch is %d".formatted(record.getEpoch(), term));
+        }
+    }
+
+    /** A malformed command fails alike on every replica. Stopping instead would stop all of them, on every replay. */
+    private static ArimadbException toRefusal(RuntimeException exception, CatalogRecord record) {
+        if (exception instanceof ArimadbException refusal) {
+            return refusal;
+        }
+        String message =
+                "catalog command %s is malformed".formatted(record.getCommand().getKindCase());
+        LOGGER.error(message, exception);
+        return new ArimadbException(ErrorCode.INTERNAL_ERROR, message);
+    }
+}

@@ -1,0 +1,121 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredWorker;
+import java.util.List;
+import java.util.Optional;
+
+/** Applies the command of one record to a state builder, or refuses it with an {@code ArimadbException}. */
+final class CommandExecutor {
+    private final CatalogState previous;
+    private final StateBuilder next;
+    private final CatalogRecord record;
+    private long result;
+
+    private CommandExecutor(CatalogState previous, StateBuilder next, CatalogRecord record) {
+        this.previous = previous;
+        this.next = next;
+        this.record = record;
+    }
+
+    /** Returns the command's result. */
+    static long executeCommand(CatalogState previous, StateBuilder next, CatalogRecord record) {
+        CommandExecutor executor = new CommandExecutor(previous, next, record);
+        executor.dispatchCommand(record.getCommand());
+        return executor.result;
+    }
+
+    private void dispatchCommand(CatalogCommand command) {
+        switch (command.getKindCase()) {
+            case CREATE_CLUSTER -> createCluster(command.getCreateCluster());
+            case START_SESSION -> next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
+            case CREATE_USER -> next.users = next.users.createUser(command.getCreateUser());
+            case ALTER_USER -> next.users = next.users.alterUser(command.getAlterUser());
+            case DROP_USER -> next.users = next.users.dropUser(command.getDropUser(), previous.getTables());
+            case REGISTER_WORKER -> registerWorker(command.getRegisterWorker());
+            case SET_WORKER_STATE -> setWorkerState(command.getSetWorkerState());
+            case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
+            case COMMIT_TRANSACTION ->
+                new TableEditor(previous, next).commitTransaction(command.getCommitTransaction());
+            case ABORT_TRANSACTION ->
+                next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
+            case CHANGE_REPLICAS -> changeReplicas(command.getChangeReplicas());
+            case REPLACE_BLOCKS -> new TableEditor(previous, next).replaceBlocks(command.getReplaceBlocks());
+            case RELEASE_BLOCKS -> releaseBlocks(command.getReleaseBlocks());
+            case SUBMIT_SEARCH -> submitSearch(command.getSubmitSearch());
+            case FINISH_FITS -> finishFits(command.getFinishFits());
+            case CANCEL_SEARCH -> cancelSearch(command.getCancelSearch());
+            case DELETE_SEARCH -> next.searches = next.searches.deleteSearch(getOwnedSearch(command.getDeleteSearch()));
+            case KIND_NOT_SET -> throw new IllegalArgumentException("catalog record has no command");
+        }
+    }
+
+    private void createCluster(CatalogCommand.CreateCluster command) {
+        if (previous.getClusterId().isEmpty()) {
+            next.settings = new ClusterSettings(command.getClusterId(), command.getReplicationFactor());
+            next.users =
+                    next.users.putUser(new User(User.FIRST_ADMINISTRATOR, command.getAdministratorVerifier(), true));
+        }
+    }
+
+    private void registerWorker(StoredWorker worker) {
+        WorkerEntry entry = next.workers.createRegistration(
+                CatalogMessages.toWorker(worker).address(), worker.getDiskId(), previous.logIndex + 1);
+        next.workers = next.workers.putWorker(entry);
+        result = entry.id();
+    }
+
+    private void setWorkerState(StoredWorker worker) {
+        next.workers = next.workers.setState(
+                worker.getId(), WorkerState.valueOf(worker.getState()), previous.logIndex + 1, next.blocks);
+    }
+
+    private void beginTransaction(CatalogCommand.BeginTransaction command) {
+        result = next.transactions.lastId() + 1;
+        next.transactions = next.transactions.putTransaction(
+                new OpenTransaction(result, record.getCoordinatorId(), List.copyOf(command.getPinnedTableIdsList())));
+    }
+
+    private void changeReplicas(CatalogCommand.ChangeReplicas command) {
+        next.transactions = next.transactions.commitTransaction(command.getTransactionId());
+        command.getChangesList().forEach(change -> next.blocks = next.blocks.changeReplicas(change, next.workers));
+    }
+
+    private void releaseBlocks(CatalogCommand.ReleaseBlocks command) {
+        command.getBlockIdsList().stream()
+                .map(CatalogMessages::toBlockId)
+                .filter(previous::isReleasable)
+                .forEach(blockId -> next.blocks = next.blocks.releaseBlock(blockId));
+    }
+
+    private void submitSearch(SearchDefinition definition) {
+        previous.users.getUser(definition.getOwner());
+        Optional<Search> earlier = previous.findSearchOfRequest(definition.getOwner(), definition.getRequestId());
+        if (earlier.isEmpty()) {
+            TableSnapshot table = next.getTable(definition.getTableName(), definition.getTableId());
+            next.searches = next.searches.submitSearch(definition, table, record.getTimeMicros());
+        }
+        result = earlier.map(Search::id).orElse(next.searches.lastSearchId());
+    }
+
+    private void finishFits(CatalogCommand.FinishFits command) {
+        for (FitOutcome outcome : command.getOutcomesList()) {
+            next.searches = next.searches.finishFit(outcome.toBuilder()
+                    .setFinishedMicros(record.getTimeMicros())
+                    .build());
+        }
+    }
+
+    private void cancelSearch(CatalogCommand.ChangeSearch change) {
+        next.searches = next.searches.cancelSearch(getOwnedSearch(change), change.getActor(), record.getTimeMicros());
+    }
+
+    private Search getOwnedSearch(CatalogCommand.ChangeSearch change) {
+        Search search = previous.getSearch(change.getSearchId());
+        previous.users.checkOwner(change.getActor(), search.definition().getOwner(), "search_id " + search.id());
+        return search;
+    }
+}

@@ -1,0 +1,10 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.storage.BlockId;
+
+/**
+ * A block that has left its table, and that readers of an older snapshot may still need.
+ *
+ * @param lastTransactionId the newest transaction at the time of retirement; later ones cannot see the block
+ */
+public record RetiredBlock(BlockId id, long tableId, long lastTransactionId) {}

@@ -1,0 +1,50 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The mutable parts of the next {@link CatalogState}. A refused command discards its builder. */
+final class StateBuilder {
+    long logIndex;
+    ClusterSettings settings = new ClusterSettings("", 0);
+    PSortedMap<Integer, Session> sessions = TreePMap.empty();
+    UserRegistry users = UserRegistry.EMPTY;
+    WorkerRegistry workers = WorkerRegistry.EMPTY;
+    TransactionRegistry transactions = TransactionRegistry.EMPTY;
+    PSortedMap<String, TableSnapshot> tables = TreePMap.empty();
+    long lastTableId;
+    BlockRegistry blocks = BlockRegistry.EMPTY;
+    SearchRegistry searches = SearchRegistry.createEmpty(0, 0);
+
+    StateBuilder() {}
+
+    StateBuilder(CatalogState state) {
+        logIndex = state.logIndex;
+        settings = state.settings;
+        sessions = state.sessions;
+        users = state.users;
+        workers = state.workers;
+        transactions = state.transactions;
+        tables = state.tables;
+        lastTableId = state.lastTableId;
+        blocks = state.blocks;
+        searches = state.searches;
+    }
+
+    /** Returns the table that a command refers to, unless it was dropped or replaced since the command was created. */
+    TableSnapshot getTable(String name, long tableId) {
+        TableSnapshot table = tables.get(name);
+        if (table == null || table.id() != tableId) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "table \"%s\" was dropped by a concurrent transaction".formatted(name));
+        }
+        return table;
+    }
+
+    void putTable(TableSnapshot table) {
+        tables = tables.plus(table.name(), table);
+    }
+}

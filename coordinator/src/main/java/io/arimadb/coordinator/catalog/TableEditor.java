@@ -1,0 +1,153 @@
+package io.arimadb.coordinator.catalog;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePVector;
+
+/** Applies one transaction or compaction to the tables and the block locations. */
+final class TableEditor {
+    private final CatalogState previous;
+    private final StateBuilder next;
+
+    TableEditor(CatalogState previous, StateBuilder next) {
+        this.previous = previous;
+        this.next = next;
+    }
+
+    void commitTransaction(CatalogCommand.CommitTransaction commit) {
+        next.transactions = next.transactions.commitTransaction(commit.getTransactionId());
+        applyStatements(commit.getActor(), commit.getStatementsList());
+        for (TableStatement statement : commit.getStatementsList()) {
+            TableSnapshot table = next.tables.get(statement.getTableName());
+            if (table != null && table.id() == TableSnapshot.UNCOMMITTED_ID) {
+                next.putTable(table.withId(++next.lastTableId));
+            }
+        }
+    }
+
+    void applyStatements(String actor, List<TableStatement> statements) {
+        for (int index = 0; index < statements.size(); index++) {
+            TableStatement statement = statements.get(index);
+            if (statement.hasCreate()) {
+                createTable(previous.users.getUser(actor), statement);
+            } else {
+                changeTable(actor, statement, index);
+            }
+        }
+    }
+
+    void replaceBlocks(CatalogCommand.ReplaceBlocks command) {
+        next.transactions = next.transactions.commitTransaction(command.getTransactionId());
+        TableSnapshot table = next.getTable(command.getTableName(), command.getTableId());
+        List<BlockId> removedIds = Lists.transform(command.getRemovedBlockIdsList(), CatalogMessages::toBlockId);
+        if (!removedIds.stream().allMatch(table.blocksById()::containsKey)) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "a block of table \"%s\" was removed during its compaction".formatted(table.name()));
+        }
+        // The new blocks already reflect every tombstone up to the base version, and none after it.
+        CommitOrder order = new CommitOrder(command.getBaseVersion(), Integer.MAX_VALUE);
+        next.putTable(
+                dropSpentTombstones(addBlocks(retireBlocks(table, removedIds), command.getAddedBlocksList(), order)));
+    }
+
+    private void createTable(User owner, TableStatement statement) {
+        String name = statement.getTableName();
+        if (next.tables.containsKey(name)) {
+            throw new ArimadbException(ErrorCode.DUPLICATE_TABLE, "table \"%s\" already exists".formatted(name));
+        }
+        next.putTable(TableSnapshot.createEmpty(
+                TableSnapshot.UNCOMMITTED_ID, name, owner.name(), CatalogMessages.toSchema(statement.getCreate())));
+    }
+
+    private void changeTable(String actor, TableStatement statement, int statementIndex) {
+        TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
+        previous.checkOwner(actor, table);
+        long version = table.id() == TableSnapshot.UNCOMMITTED_ID
+                ? table.version()
+                : previous.getTable(table.name()).version() + 1;
+        CommitOrder order = new CommitOrder(version, statementIndex);
+        switch (statement.getKindCase()) {
+            case APPEND -> appendBlocks(table, statement.getAppend().getBlocksList(), order);
+            case DELETE -> deleteRange(table, new Tombstone(CatalogMessages.toKeyRange(statement.getDelete()), order));
+            case TRUNCATE -> deleteRange(table, new Tombstone(KeyRange.ALL, order));
+            case DROP -> {
+                deleteRange(table, new Tombstone(KeyRange.ALL, order));
+                next.tables = next.tables.minus(table.name());
+            }
+            case CREATE, KIND_NOT_SET ->
+                throw new IllegalArgumentException("unexpected statement " + statement.getKindCase());
+        }
+    }
+
+    private void appendBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
+        List<KeyRange> ranges = Lists.transform(blocks, block -> CatalogMessages.toKeyRange(block.getKeyRange()));
+        next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges));
+    }
+
+    /** Retires the blocks inside the tombstone's range, and stores the tombstone only if it cuts another block. */
+    private void deleteRange(TableSnapshot table, Tombstone tombstone) {
+        List<BlockId> coveredIds = new ArrayList<>();
+        boolean cutsBlock = false;
+        for (BlockEntry block : table.getBlocks()) {
+            if (tombstone.range().encloses(block.keyRange())) {
+                coveredIds.add(block.id());
+            } else {
+                cutsBlock |= tombstone.appliesTo(block);
+            }
+        }
+        TableSnapshot changed = coveredIds.isEmpty() ? table : dropSpentTombstones(retireBlocks(table, coveredIds));
+        if (cutsBlock) {
+            List<Tombstone> retained = changed.tombstones().stream()
+                    .filter(earlier -> !tombstone.range().encloses(earlier.range()))
+                    .toList();
+            changed = changed.withManifest(
+                    changed.blocksById(), TreePVector.from(retained).plus(tombstone));
+        }
+        next.putTable(changed.withChange(tombstone.commitOrder().version(), List.of(tombstone.range())));
+    }
+
+    private TableSnapshot addBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
+        PSortedMap<BlockId, BlockEntry> manifest = table.blocksById();
+        for (WrittenBlock block : blocks) {
+            if (next.workers.isAnyRemoved(block.getReplicaWorkerIdsList())) {
+                throw new ArimadbException(
+                        ErrorCode.SERIALIZATION_FAILURE,
+                        "one of workers %s was decommissioned during a write to table \"%s\""
+                                .formatted(block.getReplicaWorkerIdsList(), table.name()));
+            }
+            BlockEntry entry = CatalogMessages.toBlockEntry(block, order);
+            manifest = manifest.plus(entry.id(), entry);
+            next.blocks = next.blocks.putReplicas(entry.id(), block.getReplicaWorkerIdsList());
+        }
+        return table.withManifest(manifest, table.tombstones());
+    }
+
+    private TableSnapshot retireBlocks(TableSnapshot table, List<BlockId> blockIds) {
+        for (BlockId blockId : blockIds) {
+            next.blocks = next.blocks.retireBlock(new RetiredBlock(blockId, table.id(), next.transactions.lastId()));
+        }
+        return table.withManifest(table.blocksById().minusAll(blockIds), table.tombstones());
+    }
+
+    /**
+     * A running compaction cannot need a dropped tombstone: one that deletes any of its rows applies to one of its input
+     * blocks, and the compaction is refused if such a block has left the table.
+     */
+    private static TableSnapshot dropSpentTombstones(TableSnapshot table) {
+        List<BlockEntry> blocks = table.tombstones().isEmpty() ? List.of() : List.copyOf(table.getBlocks());
+        List<Tombstone> effective = table.tombstones().stream()
+                .filter(tombstone -> blocks.stream().anyMatch(tombstone::appliesTo))
+                .toList();
+        return table.withManifest(table.blocksById(), TreePVector.from(effective));
+    }
+}

@@ -1,0 +1,10 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.storage.KeyRange;
+
+/** Deletes the rows in {@code range} of every block with an earlier commit order. */
+public record Tombstone(KeyRange range, CommitOrder commitOrder) {
+    public boolean appliesTo(BlockEntry block) {
+        return range.overlaps(block.keyRange()) && block.commitOrder().compareTo(commitOrder) < 0;
+    }
+}

@@ -1,0 +1,47 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.util.List;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The open transactions. Ids are consecutive, so an id up to {@code lastId} that is not open is closed for good. */
+record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) {
+    static final TransactionRegistry EMPTY = new TransactionRegistry(TreePMap.empty(), 0);
+
+    TransactionRegistry putTransaction(OpenTransaction transaction) {
+        return new TransactionRegistry(open.plus(transaction.id(), transaction), Math.max(lastId, transaction.id()));
+    }
+
+    TransactionRegistry commitTransaction(long id) {
+        if (!open.containsKey(id)) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "cannot commit transaction %d, which is no longer open".formatted(id));
+        }
+        return closeTransaction(id);
+    }
+
+    TransactionRegistry closeTransaction(long id) {
+        return new TransactionRegistry(open.minus(id), lastId);
+    }
+
+    TransactionRegistry closeTransactionsOf(int coordinatorId) {
+        List<Long> ids = open.values().stream()
+                .filter(transaction -> transaction.coordinatorId() == coordinatorId)
+                .map(OpenTransaction::id)
+                .toList();
+        return new TransactionRegistry(open.minusAll(ids), lastId);
+    }
+
+    boolean isClosed(long id) {
+        return id <= lastId && !open.containsKey(id);
+    }
+
+    boolean isPinned(RetiredBlock block) {
+        return open.values().stream()
+                .anyMatch(transaction -> transaction.id() <= block.lastTransactionId()
+                        && transaction.pinnedTableIds().contains(block.tableId()));
+    }
+}

@@ -1,0 +1,24 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Search;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Restricts a listing to a fit, to a search, or to both. Null matches every id. */
+public record FitFilter(@Nullable Long fitId, @Nullable Long searchId) {
+    public static final FitFilter ALL = new FitFilter(null, null);
+
+    Collection<Search> selectSearches(CatalogState state) {
+        if (searchId != null) {
+            return state.findSearch(searchId).stream().toList();
+        }
+        return fitId == null
+                ? state.getSearches()
+                : state.findSearchOfFit(fitId).stream().toList();
+    }
+
+    boolean matchesFit(long id) {
+        return fitId == null || fitId == id;
+    }
+}

@@ -1,0 +1,39 @@
+package io.arimadb.coordinator.fit;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Order searches and their models, on any coordinator. Calls block; an interruption never cancels a fit. */
+public interface FitService {
+    /** Validates the request, pins the table's snapshot and returns the search id. */
+    long submitSearch(SearchRequest request);
+
+    /**
+     * Returns the search's fits, in id order, once all have finished.
+     *
+     * @param progressListener called on the waiting thread with the current rows, about twice a second
+     */
+    List<FitRow> waitForSearch(long searchId, Consumer<List<FitRow>> progressListener);
+
+    /** Returns the search's fits in id order, or throws {@code UNDEFINED_OBJECT}. */
+    List<FitRow> getSearchFits(long searchId);
+
+    /** Fails the search's running fits. Only its owner or an administrator may. */
+    void cancelSearch(String user, long searchId);
+
+    /** Deletes a finished search and its models. Only its owner or an administrator may. */
+    void deleteSearch(String user, long searchId);
+
+    /** Lists fits lazily, in id order. */
+    Stream<FitRow> listFits(FitFilter filter);
+
+    /** Lists the passes of running and finished fits lazily. */
+    Stream<IterationRow> listIterations(FitFilter filter);
+
+    /** Returns a fit whose {@code result} is not null, or throws an error that says why it has none. */
+    FitRow getCompleteFit(long fitId);
+
+    /** Forecasts from the end of the fit's snapshot, or, without refitting, from the table's newest rows. */
+    Forecast forecast(long fitId, int stepCount, double level, boolean fromNewestRows);
+}

@@ -1,0 +1,61 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.rpc.proto.CatalogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The production state machine without a log. It is always the leader. */
+public final class InMemoryCatalog extends AbstractCatalog implements AutoCloseable {
+    private final List<LeaderService> services = new ArrayList<>();
+    private final List<Registration> runningServices = new ArrayList<>();
+    private final List<CatalogRecord> records = new ArrayList<>();
+    private final AtomicLong epoch = new AtomicLong(1);
+
+    /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}. */
+    public InMemoryCatalog(int replicationFactor) {
+        super(0);
+        startSession();
+        execute(CatalogCommands.createCluster("test-cluster", replicationFactor, "verifier"));
+    }
+
+    /** Simulates a failover: ends the epoch and restarts the leader services. */
+    public void startNewEpoch() {
+        long newEpoch = epoch.incrementAndGet();
+        close();
+        services.forEach(service -> runningServices.add(service.start(newEpoch)));
+    }
+
+    synchronized List<CatalogRecord> getRecords() {
+        return List.copyOf(records);
+    }
+
+    @Override
+    protected synchronized void appendRecord(CatalogRecord record) {
+        records.add(record);
+        publishState(CatalogStateMachine.applyRecord(getLocalState(), record, epoch.get(), records.size()));
+    }
+
+    @Override
+    public CatalogState read() {
+        return getLocalState();
+    }
+
+    @Override
+    public void addLeaderService(LeaderService service) {
+        services.add(service);
+        runningServices.add(service.start(epoch.get()));
+    }
+
+    @Override
+    public OptionalInt getLeaderId() {
+        return OptionalInt.of(getCoordinatorId());
+    }
+
+    @Override
+    public void close() {
+        runningServices.forEach(Registration::close);
+        runningServices.clear();
+    }
+}
