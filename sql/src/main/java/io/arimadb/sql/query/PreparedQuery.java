@@ -1,0 +1,21 @@
+package io.arimadb.sql.query;
+
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An analyzed query. It holds no resources and can be executed any number of times, in any transaction. */
+public interface PreparedQuery {
+    /** Returns the type of each parameter, never {@link PgType#UNKNOWN}. */
+    List<PgType> getParameterTypes();
+
+    List<ResultColumn> getColumns();
+
+    /**
+     * Starts the query. Each function with side effects has run exactly once when this returns. Interrupting the
+     * thread cancels the query.
+     *
+     * @param parameters one value for each of {@link #getParameterTypes}, of the Java class that the type names
+     */
+    RowCursor execute(List<@Nullable Object> parameters, QueryContext context);
+}

@@ -1,0 +1,21 @@
+package io.arimadb.sql.query;
+
+import io.arimadb.coordinator.table.Transaction;
+import java.time.ZoneId;
+import java.util.Map;
+
+/** The session in which a query runs. Methods are called only on the thread that calls the engine. */
+public interface QueryContext {
+    String getUser();
+
+    ZoneId getTimeZone();
+
+    /** Returns the session's transaction, and begins it if necessary. A query that reads no table does not call this. */
+    Transaction getTransaction();
+
+    /** Returns the run-time parameters that SHOW ALL lists, by name. */
+    Map<String, String> getSettings();
+
+    /** Sends a NOTICE to the client immediately. */
+    void sendNotice(String message);
+}

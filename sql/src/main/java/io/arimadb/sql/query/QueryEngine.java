@@ -1,0 +1,17 @@
+package io.arimadb.sql.query;
+
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** Runs SELECT, WITH, VALUES and TABLE statements. One thread-safe instance serves all sessions. */
+public interface QueryEngine extends AutoCloseable {
+    /**
+     * Parses one statement and resolves its parameter and column types. This has no side effects.
+     *
+     * @param parameterTypes the types that the client declared; missing and {@link PgType#UNKNOWN} entries are inferred
+     */
+    PreparedQuery prepare(String sql, List<PgType> parameterTypes, QueryContext context);
+
+    @Override
+    void close();
+}
