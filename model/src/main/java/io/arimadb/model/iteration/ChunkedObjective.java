@@ -1,0 +1,140 @@
+package io.arimadb.model.iteration;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitOptions.Lagging;
+import io.arimadb.model.Order;
+import io.arimadb.model.kernel.BoundaryScan;
+import io.arimadb.model.kernel.CorrectionProgress;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Recurrence;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.TaskResult;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The lagged iteration. All chunks run at once, each from the state that its predecessor ended with in the previous pass.
+ * An evaluation returns only the sums of a pass whose start states were checked against the true ones, so it equals
+ * {@link SequentialObjective} up to rounding. Not thread-safe: one instance serves one fit.
+ */
+public final class ChunkedObjective implements Objective {
+    /** A pass that started from the true states. */
+    private record SettledPass(List<double[]> chunkInputs, double[] sums, double[] endState) {}
+
+    private record ScannedPass(List<double[]> chunkInputs, TaskResult result, BoundaryScan scan) {}
+
+    private final ChunkedSeries series;
+    private final Order order;
+    private final FitOptions options;
+    private final PassListener listener;
+    /** The start states of the latest evaluation. Their layout depends on the derivative order. */
+    private final Map<DerivativeOrder, List<double[]>> laggedStates = new EnumMap<>(DerivativeOrder.class);
+
+    public ChunkedObjective(ChunkedSeries series, Order order, FitOptions options, PassListener listener) {
+        this.series = series;
+        this.order = order;
+        this.options = options;
+        this.listener = listener;
+    }
+
+    /**
+     * {@inheritDoc}
+     *
+     * @throws ArimadbException with {@link ErrorCode#NOT_CONVERGED} if the boundary states do not settle
+     */
+    @Override
+    public Evaluation evaluate(double[] coefficients, DerivativeOrder derivativeOrder) {
+        RecurrenceTask task = createTask(coefficients, derivativeOrder);
+        SettledPass pass = settleStates(task, laggedStates.getOrDefault(derivativeOrder, List.of()));
+        laggedStates.put(derivativeOrder, Double.isFinite(pass.sums()[0]) ? pass.chunkInputs() : List.of());
+        double[] lastResiduals = task.recurrence().getLastResiduals(pass.endState());
+        return Evaluation.fromSums(pass.sums(), coefficients.length, derivativeOrder, lastResiduals);
+    }
+
+    ResidualPlan planResiduals(double[] coefficients) {
+        RecurrenceTask task = createTask(coefficients, DerivativeOrder.VALUE);
+        return new ResidualPlan(
+                task.withOutput(Output.RESIDUALS).toChunkTask(),
+                settleStates(task, List.of()).chunkInputs());
+    }
+
+    private RecurrenceTask createTask(double[] coefficients, DerivativeOrder derivativeOrder) {
+        Recurrence recurrence = new Recurrence(order, coefficients, derivativeOrder);
+        return new RecurrenceTask(
+                recurrence, series.getRowCount(), recurrence.computeDecayLength(), Seeding.NONE, Output.SUMS);
+    }
+
+    private SettledPass settleStates(RecurrenceTask task, List<double[]> initialStates) {
+        ScannedPass pass = options.lagging() == Lagging.PLAIN
+                ? settleByLagging(task, initialStates)
+                : settleByCorrection(task, initialStates);
+        checkLanes(task, pass.result());
+        return new SettledPass(
+                pass.chunkInputs(), pass.result().sums(), pass.scan().endState());
+    }
+
+    private ScannedPass settleByCorrection(RecurrenceTask task, List<double[]> initialStates) {
+        CorrectionProgress progress = new CorrectionProgress(task.recurrence());
+        List<double[]> states = initialStates;
+        boolean computesSums = series.getChunkCount() == 1 || progress.areScansComplete();
+        while (true) {
+            ScannedPass pass = runPass(computesSums ? task : task.withOutput(Output.END_STATE), states);
+            progress.recordPass(pass.scan().mismatch());
+            if (computesSums && progress.isSettled()) {
+                return pass;
+            }
+            if (progress.isExhausted()) {
+                throw createUnsettledException("the mismatch between chunks remains "
+                        + pass.scan().mismatch().relative());
+            }
+            states = pass.scan().startStates();
+            computesSums = true;
+        }
+    }
+
+    /** Terminates because pass {@code n} gives chunk {@code n} its true state, exactly. The scan only measures. */
+    private ScannedPass settleByLagging(RecurrenceTask task, List<double[]> initialStates) {
+        ScannedPass pass = runPass(task, initialStates);
+        while (pass.scan().mismatch().exceedsTolerance()) {
+            List<double[]> states = new ArrayList<>(pass.result().chunkOutputs());
+            states.removeLast();
+            states.addFirst(new double[0]);
+            pass = runPass(task, states);
+        }
+        return pass;
+    }
+
+    private ScannedPass runPass(RecurrenceTask task, List<double[]> chunkInputs) {
+        TaskResult result = series.runTask(task.toChunkTask(), chunkInputs);
+        List<double[]> assumedStates =
+                chunkInputs.isEmpty() ? Collections.nCopies(series.getChunkCount(), new double[0]) : chunkInputs;
+        BoundaryScan scan =
+                BoundaryScan.scanStates(task, series::getChunkRowCount, assumedStates, result.chunkOutputs());
+        listener.onPass(
+                task.output() == Output.SUMS ? result.sums()[0] : Double.NaN,
+                scan.mismatch().relative());
+        return new ScannedPass(chunkInputs, result, scan);
+    }
+
+    private void checkLanes(RecurrenceTask task, TaskResult result) {
+        int unsettledCount = task.getUnsettledChunkCount(result.sums());
+        if (unsettledCount > 0) {
+            throw createUnsettledException("the lanes of " + unsettledCount + " chunks remain mismatched");
+        }
+    }
+
+    private ArimadbException createUnsettledException(String detail) {
+        return new ArimadbException(
+                ErrorCode.NOT_CONVERGED,
+                "the boundary states of order " + order + " did not settle (" + detail
+                        + "): repeated MA roots near the unit circle amplify rounding errors; reduce d or q");
+    }
+}

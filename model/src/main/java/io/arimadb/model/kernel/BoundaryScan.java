@@ -1,0 +1,65 @@
+package io.arimadb.model.kernel;
+
+import io.arimadb.model.kernel.FilterGraph.StateBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The true states at the boundaries of consecutive row ranges (chunks or lanes) that ran from assumed start states. The
+ * recurrence is linear in its state, so {@code true[i+1] = end[i] + A^L (true[i] - assumed[i])}, which reads no rows.
+ *
+ * @param startStates the corrected start state of each range
+ * @param endState the corrected end state of the last range
+ * @param mismatch the difference between the assumed and the corrected start states
+ */
+public record BoundaryScan(List<double[]> startStates, double[] endState, Mismatch mismatch) {
+    /**
+     * Scans the ranges. The first assumed state must be true. Elements that an assumed state lacks are zero.
+     *
+     * @param rowCounts the row count by range index
+     */
+    public static BoundaryScan scanStates(
+            RecurrenceTask task, IntUnaryOperator rowCounts, List<double[]> assumedStates, List<double[]> endStates) {
+        List<StateBlock> blocks = task.recurrence().getGraphs().exact().stateBlocks();
+        double[] differences = new double[blocks.size()];
+        double[] magnitudes = new double[blocks.size()];
+        List<double[]> startStates = new ArrayList<>();
+        double[] state = assumedStates.getFirst();
+        for (int range = 0; range < endStates.size(); range++) {
+            double[] endState = endStates.get(range).clone();
+            startStates.add(Arrays.copyOf(state, endState.length));
+            double[] change = subtractState(startStates.getLast(), assumedStates.get(range));
+            int rowCount = rowCounts.applyAsInt(range);
+            for (int i = 0; i < blocks.size() && blocks.get(i).offset() < endState.length; i++) {
+                StateBlock block = blocks.get(i);
+                if (range > 0 && rowCount < task.decayLength()) {
+                    task.recurrence()
+                            .getTransfer(block.factorIndex())
+                            .propagateChange(block, change, rowCount, endState);
+                }
+                differences[i] = Math.max(differences[i], computeMaxNorm(change, block));
+                magnitudes[i] = Math.max(magnitudes[i], computeMaxNorm(endState, block));
+            }
+            state = endState;
+        }
+        return new BoundaryScan(startStates, state, Mismatch.of(task, differences, magnitudes));
+    }
+
+    private static double[] subtractState(double[] state, double[] assumedState) {
+        double[] change = state.clone();
+        for (int i = 0; i < Math.min(state.length, assumedState.length); i++) {
+            change[i] -= assumedState[i];
+        }
+        return change;
+    }
+
+    private static double computeMaxNorm(double[] state, StateBlock block) {
+        double norm = 0;
+        for (int i = 0; i < block.length(); i++) {
+            norm = Math.max(norm, Math.abs(state[block.offset() + i]));
+        }
+        return norm;
+    }
+}

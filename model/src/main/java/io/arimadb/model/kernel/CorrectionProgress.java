@@ -1,0 +1,46 @@
+package io.arimadb.model.kernel;
+
+/** Decides when repeated passes and scans over chunks or lanes have settled their states, and bounds them. */
+public final class CorrectionProgress {
+    /**
+     * Repeated roots near the unit circle amplify rounding beyond the tolerance, in the sequential recurrence too. A
+     * mismatch that scans no longer reduce is that noise, and is accepted up to this size.
+     */
+    private static final double MAX_ROUNDING_MISMATCH = 1e-3;
+
+    private static final double MIN_REDUCTION = 8;
+    private static final int MAX_REFINEMENT_COUNT = 6;
+
+    private final int scanCount;
+    private int passCount;
+    private double lowestRatio = Double.POSITIVE_INFINITY;
+    private boolean isSettled;
+
+    public CorrectionProgress(Recurrence recurrence) {
+        scanCount = recurrence.getScanCount();
+    }
+
+    public void recordPass(Mismatch mismatch) {
+        boolean isNoise =
+                mismatch.toleranceRatio() * MIN_REDUCTION > lowestRatio && mismatch.relative() <= MAX_ROUNDING_MISMATCH;
+        isSettled = !mismatch.exceedsTolerance() || isNoise;
+        if (areScansComplete()) {
+            lowestRatio = Math.min(lowestRatio, mismatch.toleranceRatio());
+        }
+        passCount++;
+    }
+
+    /** Returns whether the latest pass started from the true states. */
+    public boolean isSettled() {
+        return isSettled;
+    }
+
+    /** Returns whether, up to rounding, the latest scan gave the true states. */
+    public boolean areScansComplete() {
+        return passCount >= scanCount;
+    }
+
+    public boolean isExhausted() {
+        return passCount >= 2 * scanCount + MAX_REFINEMENT_COUNT;
+    }
+}

@@ -1,0 +1,177 @@
+package io.arimadb.model.kernel;
+
+import io.arimadb.model.kernel.FilterGraph.StateBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * The transfer {@code A^L} of one MA factor: how a change in the start state of its filters changes their state {@code L}
+ * rows later. Thread-safe.
+ *
+ * <p>A factor of period {@code s} is {@code s} independent recurrences of degree {@code q}. Value {@code n} of one is a
+ * linear function of its {@code q} start values, whose weights are the coefficients of {@code x^(n+q)} modulo the
+ * characteristic polynomial. Replacing {@code theta[1]} by {@code theta[1] - epsilon} makes the coefficient of {@code
+ * epsilon^k} the weights of the start values of the filter's {@code k}-th ancestor. Polynomials are indexed by the power
+ * of epsilon, then of x. They are double-double, because squaring in doubles is unstable at repeated roots.
+ */
+final class FactorTransfer {
+    private static final double NEGLIGIBLE_WEIGHT = 1e-14;
+    private static final int MAX_DECAY_EXPONENT = 36;
+
+    private final double[] theta;
+    private final int period;
+    private final int chainLength;
+    private final int maxBlockLength;
+    /** Element {@code i} is {@code x^(2^i)}. */
+    private final List<DD[][]> squares = new ArrayList<>();
+
+    private final Map<Integer, double[][][]> weightsByRowCount = new HashMap<>();
+
+    /** Creates the transfer for {@code blocks}, the state blocks of the filters that invert {@code theta}. */
+    FactorTransfer(double[] theta, int period, List<StateBlock> blocks) {
+        this.theta = theta;
+        this.period = period;
+        chainLength = blocks.stream().mapToInt(StateBlock::getChainLength).max().orElseThrow();
+        maxBlockLength = blocks.stream().mapToInt(StateBlock::length).max().orElseThrow();
+    }
+
+    /** Returns a row count after which a start state has no effect; more than any series has if it never decays. */
+    synchronized long computeDecayLength() {
+        int exponent = 0;
+        while (exponent < MAX_DECAY_EXPONENT && !isNegligible(getSquare(exponent))) {
+            exponent++;
+        }
+        DD[][] power = createMonomial(0);
+        long significantDegree = 0;
+        for (int i = exponent - 1; i >= 0; i--) {
+            DD[][] candidate = multiplyPolynomials(power, getSquare(i));
+            if (!isNegligible(candidate)) {
+                power = candidate;
+                significantDegree += 1L << i;
+            }
+        }
+        return (significantDegree + 1) * period + maxBlockLength;
+    }
+
+    /** Adds to {@code block} of {@code endState} the effect that {@code startChange} has after {@code rowCount} rows. */
+    void propagateChange(StateBlock block, double[] startChange, int rowCount, double[] endState) {
+        double[][][] weights = getWeights(rowCount);
+        int firstCycle = getFirstCycle(rowCount);
+        for (int i = 0; i < block.length(); i++) {
+            int row = rowCount - block.length() + i;
+            endState[block.offset() + i] += row < 0
+                    ? startChange[block.offset() + block.length() + row]
+                    : applyWeights(weights[row / period - firstCycle], block, row % period, startChange);
+        }
+    }
+
+    private double applyWeights(double[][] weights, StateBlock block, int phase, double[] startChange) {
+        double sum = 0;
+        int ancestorIndex = 0;
+        for (StateBlock source = block; source != null; source = source.parent()) {
+            int firstIndex = source.offset() + source.length() - theta.length * period + phase;
+            for (int j = 0; j < theta.length; j++) {
+                sum = Math.fma(weights[ancestorIndex][j], startChange[firstIndex + j * period], sum);
+            }
+            ancestorIndex++;
+        }
+        return sum;
+    }
+
+    private int getFirstCycle(int rowCount) {
+        return Math.max(0, rowCount - maxBlockLength) / period;
+    }
+
+    private synchronized double[][][] getWeights(int rowCount) {
+        return weightsByRowCount.computeIfAbsent(rowCount, this::computeWeights);
+    }
+
+    private double[][][] computeWeights(int rowCount) {
+        int firstCycle = getFirstCycle(rowCount);
+        double[][][] weights = new double[(rowCount - 1) / period - firstCycle + 1][chainLength][theta.length];
+        DD[][] power = computePower(firstCycle + theta.length);
+        for (double[][] cycleWeights : weights) {
+            for (int k = 0; k < chainLength; k++) {
+                for (int j = 0; j < theta.length; j++) {
+                    cycleWeights[k][j] = power[k][j].doubleValue();
+                }
+            }
+            power = multiplyPolynomials(getSquare(0), power);
+        }
+        return weights;
+    }
+
+    private DD[][] computePower(int degree) {
+        DD[][] power = createMonomial(0);
+        for (int bits = degree; bits != 0; bits &= bits - 1) {
+            power = multiplyPolynomials(power, getSquare(Integer.numberOfTrailingZeros(bits)));
+        }
+        return power;
+    }
+
+    private DD[][] getSquare(int exponent) {
+        while (squares.size() <= exponent) {
+            squares.add(
+                    squares.isEmpty() ? createMonomial(1) : multiplyPolynomials(squares.getLast(), squares.getLast()));
+        }
+        return squares.get(exponent);
+    }
+
+    private DD[][] createMonomial(int degree) {
+        DD[][] monomial = createUnreducedZero();
+        monomial[0][degree] = DD.ONE;
+        return reducePolynomial(monomial);
+    }
+
+    private DD[][] createUnreducedZero() {
+        DD[][] zero = new DD[chainLength][2 * theta.length];
+        for (DD[] row : zero) {
+            Arrays.fill(row, DD.ZERO);
+        }
+        return zero;
+    }
+
+    private DD[][] multiplyPolynomials(DD[][] left, DD[][] right) {
+        DD[][] product = createUnreducedZero();
+        for (int k = 0; k < chainLength; k++) {
+            for (int i = 0; i < theta.length; i++) {
+                for (int m = k; m < chainLength && !left[k][i].isZero(); m++) {
+                    for (int j = 0; j < theta.length; j++) {
+                        product[m][i + j] = product[m][i + j].add(left[k][i].multiply(right[m - k][j]));
+                    }
+                }
+            }
+        }
+        return reducePolynomial(product);
+    }
+
+    private DD[][] reducePolynomial(DD[][] polynomial) {
+        for (int k = 0; k < chainLength; k++) {
+            DD[] row = polynomial[k];
+            for (int i = row.length - 1; i >= theta.length; i--) {
+                for (int j = 0; j < theta.length && !row[i].isZero(); j++) {
+                    row[i - 1 - j] = row[i - 1 - j].subtract(row[i].multiply(theta[j]));
+                }
+                if (k + 1 < chainLength) {
+                    polynomial[k + 1][i - 1] = polynomial[k + 1][i - 1].add(row[i]);
+                }
+            }
+            polynomial[k] = Arrays.copyOf(row, theta.length);
+        }
+        return polynomial;
+    }
+
+    private static boolean isNegligible(DD[][] polynomial) {
+        double norm = 0;
+        for (DD[] row : polynomial) {
+            for (DD weight : row) {
+                norm += Math.abs(weight.doubleValue());
+            }
+        }
+        return norm <= NEGLIGIBLE_WEIGHT;
+    }
+}

@@ -1,0 +1,127 @@
+package io.arimadb.model.kernel;
+
+import static io.arimadb.model.kernel.RecurrenceDefinition.NO_FEEDBACK;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.arimadb.model.kernel.Program.Filter;
+import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A recurrence's programs and the layout of its state, which is the recent values of each signal with feedback.
+ *
+ * @param sumProgram all filters and products
+ * @param stateProgram all filters
+ * @param historyProgram the filters without feedback, whose lagged values follow from the preceding rows
+ * @param maxLags the longest lag at which each signal is read
+ */
+record FilterGraph(
+        Program sumProgram,
+        Program stateProgram,
+        Program historyProgram,
+        List<Summand> summands,
+        int residualSignal,
+        int[] maxLags,
+        List<StateBlock> stateBlocks) {
+    private static final int MAX_CACHED_SUMMAND_COUNT = 200_000;
+
+    private static final LoadingCache<RecurrenceShape, Variants> CACHE = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_SUMMAND_COUNT)
+            .weigher((RecurrenceShape _, Variants variants) ->
+                    variants.exact().summands().size() + 100)
+            .executor(Runnable::run)
+            .build(FilterGraph::buildVariants);
+
+    /** The graphs of {@link RecurrenceDefinition}'s two forms. The steady state is a prefix of the exact state. */
+    record Variants(FilterGraph steady, FilterGraph exact) {}
+
+    /**
+     * The last {@code length} values of {@code signal}, oldest first, at {@code offset} in a state.
+     *
+     * @param parent the block of the filter's input, if that inverts the same factor, so that one scan corrects both
+     * @param scanCount the number of scans after which this block is exact
+     */
+    record StateBlock(
+            int signal,
+            int offset,
+            int length,
+            int factorIndex,
+            @Nullable StateBlock parent,
+            int scanCount) {
+        int getChainLength() {
+            return parent == null ? 1 : parent.getChainLength() + 1;
+        }
+    }
+
+    static Variants getVariants(RecurrenceShape shape) {
+        return CACHE.get(shape);
+    }
+
+    int getSignalCount() {
+        return Program.FIRST_FILTER_SIGNAL + sumProgram.filters().size();
+    }
+
+    int getStateLength() {
+        return stateBlocks.isEmpty()
+                ? 0
+                : stateBlocks.getLast().offset() + stateBlocks.getLast().length();
+    }
+
+    /** Returns the number of scans after which, up to rounding, all states are exact. */
+    int getScanCount() {
+        int scanCount = 0;
+        for (StateBlock block : stateBlocks) {
+            scanCount = Math.max(scanCount, block.scanCount());
+        }
+        return scanCount;
+    }
+
+    private static Variants buildVariants(RecurrenceShape shape) {
+        RecurrenceDefinition steady = RecurrenceDefinition.defineSteady(shape);
+        RecurrenceDefinition exact = steady.defineExact();
+        int[] maxLags = new int[Program.FIRST_FILTER_SIGNAL + exact.getFeedbackFactors().length];
+        // Forecasts start from the residuals in the state that the series ends with.
+        maxLags[exact.getResidualSignal()] = shape.order().getMaLag();
+        Stream.concat(steady.getProgram().streamOperands(), exact.getProgram().streamOperands())
+                .forEach(operand -> maxLags[operand.signal()] = Math.max(maxLags[operand.signal()], operand.lag()));
+        return new Variants(buildGraph(steady, maxLags), buildGraph(exact, maxLags));
+    }
+
+    private static FilterGraph buildGraph(RecurrenceDefinition definition, int[] maxLags) {
+        Program program = definition.getProgram();
+        Map<Integer, StateBlock> blocks = layOutState(program.filters(), definition.getFeedbackFactors(), maxLags);
+        List<Filter> historyFilters = program.filters().stream()
+                .filter(filter -> !blocks.containsKey(filter.signal()))
+                .toList();
+        return new FilterGraph(
+                program,
+                new Program(program.filters(), List.of()),
+                new Program(historyFilters, List.of()),
+                definition.getSummands(),
+                definition.getResidualSignal(),
+                maxLags,
+                List.copyOf(blocks.values()));
+    }
+
+    private static Map<Integer, StateBlock> layOutState(List<Filter> filters, int[] feedbackFactors, int[] maxLags) {
+        Map<Integer, StateBlock> blocks = new LinkedHashMap<>();
+        int offset = 0;
+        for (int i = 0; i < filters.size(); i++) {
+            if (feedbackFactors[i] == NO_FEEDBACK) {
+                continue;
+            }
+            int signal = filters.get(i).signal();
+            StateBlock input = blocks.get(filters.get(i).input().signal());
+            StateBlock parent = input != null && input.factorIndex() == feedbackFactors[i] ? input : null;
+            int scanCount = (input == null ? 0 : input.scanCount()) + (parent == null ? 1 : 0);
+            blocks.put(signal, new StateBlock(signal, offset, maxLags[signal], feedbackFactors[i], parent, scanCount));
+            offset += maxLags[signal];
+        }
+        return blocks;
+    }
+}

@@ -1,0 +1,43 @@
+package io.arimadb.model.kernel;
+
+/**
+ * How far assumed boundary states are from the true states. Both components are NaN if the recurrence overflowed.
+ *
+ * @param relative the largest difference in any signal, relative to that signal's magnitude
+ * @param toleranceRatio the largest ratio of such a difference to its tolerance
+ */
+public record Mismatch(double relative, double toleranceRatio) {
+    private static final double MIN_TOLERANCE = 1e-12;
+    private static final double ROUNDING_ERROR = Math.ulp(1.0);
+
+    /** The decay length is about this many time constants, and no time constant exceeds the length of the series. */
+    private static final double TIME_CONSTANTS_PER_DECAY = 32;
+
+    /**
+     * Compares the state blocks, given each one's largest difference and magnitude.
+     *
+     * <p>The tolerances follow the rounding error of the sequential recurrence, which no correction can remove. In the
+     * residuals it is a random walk over the decay length. The derivatives integrate it once more.
+     */
+    static Mismatch of(RecurrenceTask task, double[] differences, double[] magnitudes) {
+        double memoryLength = Math.min((double) task.decayLength(), TIME_CONSTANTS_PER_DECAY * task.seriesRowCount());
+        double residualTolerance = Math.max(MIN_TOLERANCE, 4 * ROUNDING_ERROR * Math.sqrt(memoryLength));
+        double derivativeTolerance = Math.max(MIN_TOLERANCE, ROUNDING_ERROR * memoryLength);
+        FilterGraph graph = task.recurrence().getGraphs().exact();
+        double relative = 0;
+        double toleranceRatio = 0;
+        for (int i = 0; i < differences.length; i++) {
+            double difference = differences[i] == 0 ? 0 : differences[i] / Math.max(differences[i], magnitudes[i]);
+            boolean isResidual = graph.stateBlocks().get(i).signal() <= graph.residualSignal();
+            relative = Math.max(relative, difference);
+            toleranceRatio =
+                    Math.max(toleranceRatio, difference / (isResidual ? residualTolerance : derivativeTolerance));
+        }
+        return new Mismatch(relative, toleranceRatio);
+    }
+
+    /** Returns whether another pass is required. It is not after an overflow, which the sums show. */
+    public boolean exceedsTolerance() {
+        return toleranceRatio > 1;
+    }
+}

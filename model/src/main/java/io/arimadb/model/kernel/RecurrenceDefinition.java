@@ -1,0 +1,260 @@
+package io.arimadb.model.kernel;
+
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import io.arimadb.model.kernel.Program.Filter;
+import io.arimadb.model.kernel.Program.Operand;
+import io.arimadb.model.kernel.Program.Product;
+import io.arimadb.model.kernel.Program.Term;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The one definition of the residual recurrence and its derivatives, for any order, as a {@link Program}.
+ *
+ * <p>With {@code x} the differenced and centered series, {@code B} the backshift operator and {@code s} a factor's period:
+ *
+ * <pre>
+ * e = (product of 1 / theta(B^s)) (product of phi(B^s)) x
+ * </pre>
+ *
+ * Every MA filter starts from zero at the first row after the conditioning rows. Differentiation by a factor's AR
+ * coefficient {@code i} replaces its {@code phi} by {@code -B^(i s)}; by its MA coefficient {@code j}, appends {@code
+ * -B^(j s) / theta}; by the mean, replaces {@code x} by -1. Equal filters are shared, so derivatives that differ only in
+ * {@code i} or {@code j} are lags of one signal, and the cost per row follows the number of coefficients.
+ *
+ * <p>The weight at a coefficient's index is that coefficient negated. The last weight is -1.
+ */
+final class RecurrenceDefinition {
+    static final int NO_FEEDBACK = -1;
+
+    /** Adds a product, times {@code multiplier} and {@code phi(1)} of each of {@code gainFactors}, to a sum. */
+    record Summand(int sumIndex, int productIndex, double multiplier, List<Integer> gainFactors) {}
+
+    private enum Kind {
+        AR,
+        MA,
+        MEAN
+    }
+
+    private record Coefficient(Kind kind, int factorIndex, int degree) {}
+
+    private record Derivative(Operand operand, double multiplier, List<Integer> gainFactors) {}
+
+    private record Expression(Operand input, List<Term> terms) {
+        Expression(Operand input) {
+            this(input, List.of());
+        }
+    }
+
+    private record FilterKey(Expression expression, int feedbackFactor) {}
+
+    private final RecurrenceShape shape;
+    private final Order order;
+    private final Map<FilterKey, Filter> filters = new LinkedHashMap<>();
+    private final Map<Product, Integer> productIndexes = new LinkedHashMap<>();
+    private final List<Summand> summands = new ArrayList<>();
+    private final boolean sharesArLags;
+    private final Operand centered;
+    private final Derivative residual;
+
+    private RecurrenceDefinition(RecurrenceShape shape, boolean sharesArLags, Map<FilterKey, Filter> initialFilters) {
+        this.shape = shape;
+        this.sharesArLags = sharesArLags;
+        order = shape.order();
+        filters.putAll(initialFilters);
+        centered = defineCenteredSeries();
+        residual = defineDerivative(List.of());
+        defineSums();
+    }
+
+    /**
+     * Defines the recurrence for rows where the zero start of the MA filters has decayed. Only there are the derivatives
+     * by one factor's AR coefficients lags of one signal.
+     */
+    static RecurrenceDefinition defineSteady(RecurrenceShape shape) {
+        return new RecurrenceDefinition(shape, true, Map.of());
+    }
+
+    /** Returns a definition that is exact on all rows: these filters, followed by MA filters for each AR coefficient. */
+    RecurrenceDefinition defineExact() {
+        return new RecurrenceDefinition(shape, false, filters);
+    }
+
+    Program getProgram() {
+        return new Program(List.copyOf(filters.values()), List.copyOf(productIndexes.keySet()));
+    }
+
+    List<Summand> getSummands() {
+        return List.copyOf(summands);
+    }
+
+    /** Returns, for each filter, the index of the factor whose MA polynomial it inverts, or {@link #NO_FEEDBACK}. */
+    int[] getFeedbackFactors() {
+        return filters.keySet().stream().mapToInt(FilterKey::feedbackFactor).toArray();
+    }
+
+    int getResidualSignal() {
+        return residual.operand().signal();
+    }
+
+    private void defineSums() {
+        addSummand(0, 1, residual, residual);
+        if (shape.derivativeOrder() == DerivativeOrder.VALUE) {
+            return;
+        }
+        List<Coefficient> coefficients = listCoefficients();
+        List<Derivative> derivatives = new ArrayList<>();
+        int sumIndex = 1;
+        for (Coefficient coefficient : coefficients) {
+            derivatives.add(defineDerivative(List.of(coefficient)));
+            addSummand(sumIndex++, 2, residual, derivatives.getLast());
+        }
+        if (shape.derivativeOrder() == DerivativeOrder.GRADIENT) {
+            return;
+        }
+        for (int row = 0; row < coefficients.size(); row++) {
+            for (int column = 0; column <= row; column++, sumIndex++) {
+                addSummand(sumIndex, 2, derivatives.get(row), derivatives.get(column));
+                List<Coefficient> pair = List.of(coefficients.get(row), coefficients.get(column));
+                // The residual is linear in the mean and in each AR polynomial.
+                if (!isPolynomialRepeated(pair) || pair.getFirst().kind() == Kind.MA) {
+                    addSummand(sumIndex, 2, residual, defineDerivative(pair));
+                }
+            }
+        }
+    }
+
+    private Operand defineCenteredSeries() {
+        Operand series = new Operand(Program.VALUES, 0);
+        for (Factor factor : order.factors()) {
+            for (int i = 0; i < factor.d(); i++) {
+                Term lagged = new Term(series.addLag(factor.period()), shape.getCoefficientCount());
+                series = addFilter(new Expression(series, List.of(lagged)), NO_FEEDBACK);
+            }
+        }
+        Term mean = new Term(new Operand(Program.ONE, 0), order.getCoefficientCount());
+        return shape.hasMean() ? addFilter(new Expression(series, List.of(mean)), NO_FEEDBACK) : series;
+    }
+
+    /** Defines the derivative of the residual by at most two {@code coefficients}, the longer period first. */
+    private Derivative defineDerivative(List<Coefficient> coefficients) {
+        List<Coefficient> arCoefficients = selectKind(coefficients, Kind.AR);
+        List<Integer> arFactors = IntStream.range(0, order.factors().size())
+                .filter(index -> getFactor(index).p() > 0)
+                .filter(index -> arCoefficients.stream().noneMatch(ar -> ar.factorIndex() == index))
+                .boxed()
+                .toList();
+        boolean isByMean = !selectKind(coefficients, Kind.MEAN).isEmpty();
+        Operand result = isByMean
+                ? applyMaFactors(new Expression(new Operand(Program.ONE, 0)))
+                : defineArDerivative(arFactors, arCoefficients);
+        for (Coefficient ma : selectKind(coefficients, Kind.MA)) {
+            int period = getFactor(ma.factorIndex()).period();
+            result = addFilter(new Expression(new Operand(result.signal(), period)), ma.factorIndex())
+                    .addLag(result.lag() + (ma.degree() - 1) * period);
+        }
+        double multiplier = coefficients.size() == 1 ? -1 : isPolynomialRepeated(coefficients) ? 2 : 1;
+        return new Derivative(result, multiplier, isByMean ? arFactors : List.of());
+    }
+
+    private Operand defineArDerivative(List<Integer> arFactors, List<Coefficient> arCoefficients) {
+        Expression filtered = new Expression(centered);
+        for (int factorIndex : arFactors) {
+            Operand input = addFilter(filtered, NO_FEEDBACK);
+            Factor factor = getFactor(factorIndex);
+            filtered = new Expression(
+                    input, listTerms(input.signal(), factor.p(), factor.period(), order.getArOffset(factorIndex)));
+        }
+        if (arCoefficients.isEmpty()) {
+            return applyMaFactors(filtered);
+        }
+        int totalLag = 0;
+        int inputLag = 0;
+        for (Coefficient ar : arCoefficients) {
+            int period = getFactor(ar.factorIndex()).period();
+            totalLag += ar.degree() * period;
+            inputLag += sharesArLags ? period : ar.degree() * period;
+        }
+        Operand input = addFilter(filtered, NO_FEEDBACK).addLag(inputLag);
+        return applyMaFactors(new Expression(input)).addLag(totalLag - inputLag);
+    }
+
+    private Operand applyMaFactors(Expression input) {
+        Expression result = input;
+        for (int factorIndex = 0; factorIndex < order.factors().size(); factorIndex++) {
+            if (getFactor(factorIndex).q() > 0) {
+                result = new Expression(addFilter(result, factorIndex));
+            }
+        }
+        return addFilter(result, NO_FEEDBACK);
+    }
+
+    private Operand addFilter(Expression expression, int feedbackFactor) {
+        if (expression.terms().isEmpty() && feedbackFactor == NO_FEEDBACK) {
+            return expression.input();
+        }
+        int signal = Program.FIRST_FILTER_SIGNAL + filters.size();
+        Filter filter = filters.computeIfAbsent(new FilterKey(expression, feedbackFactor), _ -> {
+            List<Term> terms = new ArrayList<>(expression.terms());
+            if (feedbackFactor != NO_FEEDBACK) {
+                Factor factor = getFactor(feedbackFactor);
+                terms.addAll(listTerms(signal, factor.q(), factor.period(), order.getMaOffset(feedbackFactor)));
+            }
+            return new Filter(signal, expression.input(), List.copyOf(terms));
+        });
+        return new Operand(filter.signal(), 0);
+    }
+
+    /** Lists the shortest lag last, so that only one operation of a step waits for the previous step's result. */
+    private static List<Term> listTerms(int signal, int degree, int period, int firstWeightIndex) {
+        return IntStream.iterate(degree, i -> i > 0, i -> i - 1)
+                .mapToObj(i -> new Term(new Operand(signal, i * period), firstWeightIndex + i - 1))
+                .toList();
+    }
+
+    private void addSummand(int sumIndex, double multiplier, Derivative left, Derivative right) {
+        int productIndex = productIndexes.computeIfAbsent(
+                new Product(left.operand(), right.operand()), _ -> productIndexes.size());
+        List<Integer> gainFactors = new ArrayList<>(left.gainFactors());
+        gainFactors.addAll(right.gainFactors());
+        summands.add(new Summand(
+                sumIndex, productIndex, multiplier * left.multiplier() * right.multiplier(), List.copyOf(gainFactors)));
+    }
+
+    private List<Coefficient> listCoefficients() {
+        List<Coefficient> coefficients = new ArrayList<>();
+        for (int factorIndex = 0; factorIndex < order.factors().size(); factorIndex++) {
+            for (int degree = 1; degree <= getFactor(factorIndex).p(); degree++) {
+                coefficients.add(new Coefficient(Kind.AR, factorIndex, degree));
+            }
+            for (int degree = 1; degree <= getFactor(factorIndex).q(); degree++) {
+                coefficients.add(new Coefficient(Kind.MA, factorIndex, degree));
+            }
+        }
+        if (shape.hasMean()) {
+            coefficients.add(new Coefficient(Kind.MEAN, 0, 0));
+        }
+        return coefficients;
+    }
+
+    private static boolean isPolynomialRepeated(List<Coefficient> coefficients) {
+        return coefficients.size() == 2
+                && coefficients.getFirst().kind() == coefficients.getLast().kind()
+                && coefficients.getFirst().factorIndex()
+                        == coefficients.getLast().factorIndex();
+    }
+
+    private static List<Coefficient> selectKind(List<Coefficient> coefficients, Kind kind) {
+        return coefficients.stream()
+                .filter(coefficient -> coefficient.kind() == kind)
+                .toList();
+    }
+
+    private Factor getFactor(int factorIndex) {
+        return order.factors().get(factorIndex);
+    }
+}

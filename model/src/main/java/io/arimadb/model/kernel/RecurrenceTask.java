@@ -1,0 +1,106 @@
+package io.arimadb.model.kernel;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import io.arimadb.model.series.ChunkOperations;
+import io.arimadb.model.series.ChunkTask;
+import java.nio.DoubleBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The parameters that all chunks share in one pass of a recurrence.
+ *
+ * @param decayLength the result of {@link Recurrence#computeDecayLength}
+ */
+public record RecurrenceTask(
+        Recurrence recurrence, long seriesRowCount, long decayLength, Seeding seeding, Output output) {
+    private static final List<Seeding> SEEDINGS = List.of(Seeding.values());
+    private static final List<Output> OUTPUTS = List.of(Output.values());
+    private static final List<DerivativeOrder> DERIVATIVE_ORDERS = List.of(DerivativeOrder.values());
+
+    /** Lets the chunks of a pass share the transfers, which take milliseconds to compute for a high order. */
+    private static final LoadingCache<ImmutableDoubleArray, RecurrenceTask> DECODED = Caffeine.newBuilder()
+            .maximumSize(256)
+            .executor(Runnable::run)
+            .build(parameters -> decodeParameters(DoubleBuffer.wrap(parameters.toArray())));
+
+    /** Which start states are estimated by running the recurrence from zero over the {@code decayLength} rows before. */
+    public enum Seeding {
+        /** A chunk's input is its start state, empty for zero, and its output is its end state. */
+        NONE
+    }
+
+    /** What a chunk computes. */
+    public enum Output {
+        END_STATE,
+        /** The recurrence's sums and the end state. */
+        SUMS,
+        RESIDUALS
+    }
+
+    public RecurrenceTask withOutput(Output value) {
+        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, value);
+    }
+
+    public ChunkTask toChunkTask() {
+        RecurrenceShape shape = recurrence.getShape();
+        ImmutableDoubleArray.Builder parameters = ImmutableDoubleArray.builder()
+                .add((double) seriesRowCount)
+                .add((double) decayLength)
+                .add(SEEDINGS.indexOf(seeding))
+                .add(OUTPUTS.indexOf(output))
+                .add(DERIVATIVE_ORDERS.indexOf(shape.derivativeOrder()))
+                .add(shape.order().factors().size());
+        for (Factor factor : shape.order().factors()) {
+            parameters.add(factor.p()).add(factor.d()).add(factor.q()).add(factor.period());
+        }
+        parameters.addAll(recurrence.getCoefficients());
+        int operation = output == Output.RESIDUALS ? ChunkOperations.RESIDUALS : ChunkOperations.EVALUATE;
+        return new ChunkTask(
+                operation, getConditioningRowCount(), parameters.build().toArray());
+    }
+
+    /** Returns how many chunks could not settle their lanes, given the merged sums of a pass. */
+    public int getUnsettledChunkCount(double[] passSums) {
+        return (int) passSums[getPassSumCount() - 1];
+    }
+
+    static RecurrenceTask fromChunkTask(ChunkTask task) {
+        return DECODED.get(ImmutableDoubleArray.copyOf(task.parameters()));
+    }
+
+    /** Returns the number of sums in a result: those of the recurrence, if any, then the unsettled chunk count. */
+    int getPassSumCount() {
+        return (output == Output.SUMS ? recurrence.getShape().getSumCount() : 0) + 1;
+    }
+
+    int getConditioningRowCount() {
+        return recurrence.getShape().order().getConditioningRowCount();
+    }
+
+    /** Returns the cheapest graph that is exact from {@code firstRowIndex} on. */
+    FilterGraph selectGraph(long firstRowIndex) {
+        FilterGraph.Variants graphs = recurrence.getGraphs();
+        return firstRowIndex - getConditioningRowCount() >= decayLength ? graphs.steady() : graphs.exact();
+    }
+
+    private static RecurrenceTask decodeParameters(DoubleBuffer buffer) {
+        long seriesRowCount = (long) buffer.get();
+        long decayLength = (long) buffer.get();
+        Seeding seeding = SEEDINGS.get((int) buffer.get());
+        Output output = OUTPUTS.get((int) buffer.get());
+        DerivativeOrder derivativeOrder = DERIVATIVE_ORDERS.get((int) buffer.get());
+        List<Factor> factors = new ArrayList<>();
+        for (int remainingCount = (int) buffer.get(); remainingCount > 0; remainingCount--) {
+            factors.add(new Factor((int) buffer.get(), (int) buffer.get(), (int) buffer.get(), (int) buffer.get()));
+        }
+        double[] coefficients = new double[buffer.remaining()];
+        buffer.get(coefficients);
+        Recurrence recurrence = new Recurrence(new Order(factors), coefficients, derivativeOrder);
+        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, output);
+    }
+}

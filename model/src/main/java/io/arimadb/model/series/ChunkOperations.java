@@ -1,0 +1,29 @@
+package io.arimadb.model.series;
+
+import io.arimadb.model.kernel.ChunkEvaluation;
+import java.util.List;
+
+/** Executes tasks on one chunk. A result depends only on the chunk's values and on its own {@link TaskInput}. */
+public final class ChunkOperations {
+    /** Runs the residual recurrence for its sums or its end state. */
+    public static final int EVALUATE = 1;
+
+    /** Outputs the chunk's residuals, one per row. */
+    public static final int RESIDUALS = 2;
+
+    private ChunkOperations() {}
+
+    /** Returns one result per element of {@code inputs}, computed on the calling thread. */
+    public static List<TaskResult> execute(ChunkValues values, List<TaskInput> inputs) {
+        return inputs.stream().map(input -> executeTask(values, input)).toList();
+    }
+
+    private static TaskResult executeTask(ChunkValues values, TaskInput input) {
+        int operation = input.task().operation();
+        return switch (operation) {
+            case EVALUATE -> ChunkEvaluation.evaluateTask(values, input);
+            case RESIDUALS -> new TaskResult(new double[0], List.of(ChunkEvaluation.computeResiduals(values, input)));
+            default -> throw new IllegalArgumentException("unknown chunk operation " + operation);
+        };
+    }
+}

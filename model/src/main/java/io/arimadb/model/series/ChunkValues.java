@@ -1,0 +1,100 @@
+package io.arimadb.model.series;
+
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * The immutable values of one chunk, interleaved for the vector kernel. Thread-safe; the caller owns the memory.
+ *
+ * <p>The rows are cut into {@link #LANE_COUNT} consecutive lanes of {@link #getLaneLength} rows each. Row {@code lane *
+ * laneLength + step} is stored at element {@code step * LANE_COUNT + lane}. The remaining rows follow in row order.
+ */
+public final class ChunkValues {
+    /** Independent of the hardware's vector width, because it determines the summation order. */
+    public static final int LANE_COUNT = 16;
+
+    private static final int MAX_MEMOIZED_COUNT = 16;
+
+    private final MemorySegment segment;
+    private final int rowCount;
+    private final Cache<Object, Object> memoized = Caffeine.newBuilder()
+            .maximumSize(MAX_MEMOIZED_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    private ChunkValues(MemorySegment segment, int rowCount) {
+        this.segment = segment.asSlice(0, getByteSize(rowCount));
+        this.rowCount = rowCount;
+    }
+
+    public static long getByteSize(int rowCount) {
+        return (long) rowCount * Double.BYTES;
+    }
+
+    /** Interleaves the first {@code rowCount} of {@code values} into {@code target}, ideally aligned to 64 bytes. */
+    public static ChunkValues write(double[] values, int rowCount, MemorySegment target) {
+        int laneLength = rowCount / LANE_COUNT;
+        for (int step = 0; step < laneLength; step++) {
+            for (int lane = 0; lane < LANE_COUNT; lane++) {
+                target.setAtIndex(
+                        JAVA_DOUBLE_UNALIGNED, (long) step * LANE_COUNT + lane, values[lane * laneLength + step]);
+            }
+        }
+        int tailIndex = laneLength * LANE_COUNT;
+        MemorySegment.copy(
+                values, tailIndex, target, JAVA_DOUBLE_UNALIGNED, getByteSize(tailIndex), rowCount - tailIndex);
+        return wrap(target, rowCount);
+    }
+
+    /** Wraps the bytes that {@link #write} produced. */
+    public static ChunkValues wrap(MemorySegment segment, int rowCount) {
+        return new ChunkValues(segment, rowCount);
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public int getLaneLength() {
+        return rowCount / LANE_COUNT;
+    }
+
+    public MemorySegment getSegment() {
+        return segment;
+    }
+
+    /** Returns {@code count} values in row order, starting at row {@code firstIndex} of this chunk. */
+    public double[] readValues(int firstIndex, int count) {
+        Objects.checkFromIndexSize(firstIndex, count, rowCount);
+        double[] values = new double[count];
+        int laneLength = getLaneLength();
+        int interleavedCount = Math.min(count, laneLength * LANE_COUNT - firstIndex);
+        int copiedCount = 0;
+        while (copiedCount < interleavedCount) {
+            int step = (firstIndex + copiedCount) % laneLength;
+            long firstElement = (long) step * LANE_COUNT + (firstIndex + copiedCount) / laneLength;
+            int runLength = Math.min(laneLength - step, interleavedCount - copiedCount);
+            for (int i = 0; i < runLength; i++) {
+                values[copiedCount + i] =
+                        segment.getAtIndex(JAVA_DOUBLE_UNALIGNED, firstElement + (long) i * LANE_COUNT);
+            }
+            copiedCount += runLength;
+        }
+        long tailOffset = getByteSize(firstIndex + copiedCount);
+        MemorySegment.copy(segment, JAVA_DOUBLE_UNALIGNED, tailOffset, values, copiedCount, count - copiedCount);
+        return values;
+    }
+
+    /**
+     * Caches a small statistic of this chunk. {@code key} must include every other input of {@code computation}, such as
+     * the history values, and {@code computation} must not call this method.
+     */
+    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+        return type.cast(memoized.get(key, _ -> computation.get()));
+    }
+}

@@ -1,0 +1,219 @@
+package io.arimadb.model.iteration;
+
+import static io.arimadb.model.kernel.DerivativeOrder.GRADIENT;
+import static io.arimadb.model.kernel.DerivativeOrder.HESSIAN;
+import static io.arimadb.model.kernel.DerivativeOrder.VALUE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitOptions.Lagging;
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import io.arimadb.model.series.LocalSeries;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ChunkedObjectiveTest {
+    private static final FitOptions UNSEEDED = FitOptions.DEFAULT.withSeedStates(false);
+    private static final FitOptions PLAIN = UNSEEDED.withLagging(Lagging.PLAIN);
+    private static final Order OVER_DIFFERENCED = Order.of(1, 1, 1);
+    private static final double[] NEAR_UNIT_ROOT = {0.3, -0.99999};
+
+    static Stream<Arguments> listCases() {
+        double root = 1 - 1 / 20_000.0;
+        return Stream.of(
+                createCase("(0,0,0)", 1e-12),
+                createCase("(3,0,0)", 1e-12, 0.5, -0.3, 0.1, 0.2),
+                createCase("(2,1,2)", 1e-12, 0.5, -0.3, 0.4, 0.2),
+                createCase("(3,0,2)", 1e-12, 0.5, -0.3, 0.1, 0.4, 0.2, 0.05),
+                createCase("(2,1,1)", 1e-10, 0.5, 0.1, -root, 1e-5),
+                createCase("(1,0,2)", 1e-9, 0.5, -2 * root * Math.cos(0.7), root * root),
+                createCase("(2,2,2)", 1e-6, 0.5, 0.1, -2 * root, root * root),
+                createCase("(0,3,3)", 1e-8, -2.97, 2.9403, -0.970299),
+                createCase("(2,0,1)(1,0,1)[48](0,1,1)[336]", 1e-11, 0.6, 0.2, 0.3, 0.5, -0.7, -0.9),
+                createCase("(1,1,1)(2,1,2)[7](0,1,1)[24]", 1e-8, 0.4, -0.999, 0.2, 0.1, -0.5, -0.49, -0.9999));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listCases")
+    void matchesOracleAtAnyChunkCount(Order order, double tolerance, double[] coefficients) {
+        double[] values = generateNoise(20_003);
+        Evaluation expected = TextbookObjective.evaluate(values, order, coefficients);
+        assertClose(evaluateSequentially(values, order, coefficients), expected, tolerance);
+        for (int chunkCount : new int[] {1, 7, 400, 2000}) {
+            LocalSeries series = LocalSeries.of(values, chunkCount);
+            for (FitOptions options : List.of(FitOptions.DEFAULT, UNSEEDED)) {
+                Objective objective = new ChunkedObjective(series, order, options, PassListener.NONE);
+                assertClose(objective.evaluate(coefficients, HESSIAN), expected, tolerance);
+            }
+        }
+    }
+
+    @Property(seed = "1", tries = 150)
+    void matchesOracleOnRandomOrders(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Factor> factors = new ArrayList<>();
+        for (int period = 1, count = 1 + random.nextInt(3); factors.size() < count; period += 1 + random.nextInt(6)) {
+            factors.add(new Factor(random.nextInt(3), random.nextInt(2), random.nextInt(3), period));
+        }
+        Order order = new Order(factors);
+        double[] values =
+                generateNoise(order.getConditioningRowCount() + 1 + random.nextInt(random.nextBoolean() ? 60 : 4000));
+        int chunkCount = values.length < 150 ? values.length : 1 + random.nextInt(5);
+        FitOptions options = List.of(FitOptions.DEFAULT, UNSEEDED, PLAIN).get(random.nextInt(3));
+        Objective objective =
+                new ChunkedObjective(LocalSeries.of(values, chunkCount), order, options, PassListener.NONE);
+        int coefficientCount = order.getCoefficientCount() + random.nextInt(2);
+        // The second evaluation starts from the stale states of the first.
+        for (int evaluation = 0; evaluation < 2; evaluation++) {
+            double[] coefficients =
+                    random.doubles(coefficientCount, -0.49, 0.49).toArray();
+            Evaluation expected = TextbookObjective.evaluate(values, order, coefficients);
+            assertClose(objective.evaluate(coefficients, HESSIAN), expected, 1e-10);
+            assertClose(objective.evaluate(coefficients, GRADIENT), expected, 1e-10);
+            assertClose(objective.evaluate(coefficients, VALUE), expected, 1e-10);
+        }
+    }
+
+    @Test
+    void matchesSequentialAtHighestDegreesAndLongestLag() {
+        for (Order order : List.of(Order.of(64, 3, 64), Order.parse("(1,0,1)(1,1,1)[4000]"))) {
+            double[] values = generateNoise(order.isSeasonal() ? 600_000 : 30_000);
+            double[] coefficients = new Random(2)
+                    .doubles(order.getCoefficientCount(), -0.015, 0.015)
+                    .toArray();
+            Objective objective =
+                    new ChunkedObjective(LocalSeries.of(values, 3), order, FitOptions.DEFAULT, PassListener.NONE);
+            assertClose(
+                    objective.evaluate(coefficients, HESSIAN),
+                    evaluateSequentially(values, order, coefficients),
+                    1e-11);
+        }
+    }
+
+    @Test
+    void keepsPrecisionWithHugeMeanAndTinyVariance() {
+        double[] values = Arrays.stream(generateNoise(5000))
+                .map(value -> 1e9 + 1e-3 * value)
+                .toArray();
+        double[] centered = Arrays.stream(values).map(value -> value - 1e9).toArray();
+        Order order = Order.of(1, 0, 1);
+        Objective objective =
+                new ChunkedObjective(LocalSeries.of(values, 7), order, FitOptions.DEFAULT, PassListener.NONE);
+        assertClose(
+                objective.evaluate(new double[] {0.7, 0.2, 1e9}, HESSIAN),
+                TextbookObjective.evaluate(centered, order, new double[] {0.7, 0.2, 0}),
+                1e-12);
+    }
+
+    @Test
+    void correctionTakesTwoPassesWherePlainLaggingTakesOnePerChunk() {
+        LocalSeries series = LocalSeries.of(generateNoise(20_000), 50);
+        List<Double> corrected = recordMismatches(series, FitOptions.DEFAULT, NEAR_UNIT_ROOT);
+        assertThat(corrected).hasSize(2);
+        assertThat(corrected.getFirst()).isGreaterThan(0.1);
+        assertThat(corrected.getLast()).isLessThan(1e-10);
+        assertThat(recordMismatches(series, PLAIN, NEAR_UNIT_ROOT)).hasSize(50);
+    }
+
+    @Test
+    void failsWhenChunksIgnoreTheirStartStates() {
+        LocalSeries rows = LocalSeries.of(generateNoise(20_000), 50);
+        InterceptedSeries series = new InterceptedSeries(rows, (task, _) -> rows.runTask(task, List.of()));
+        Objective objective = new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, PassListener.NONE);
+        assertThatThrownBy(() -> objective.evaluate(NEAR_UNIT_ROOT, GRADIENT))
+                .isInstanceOf(ArimadbException.class)
+                .hasMessageContaining("boundary states of order (1,1,1) did not settle");
+    }
+
+    @Test
+    void reportsOverflowAsNonFiniteSseAndRecovers() {
+        double[] values = generateNoise(20_000);
+        Objective objective = new ChunkedObjective(
+                LocalSeries.of(values, 7), OVER_DIFFERENCED, FitOptions.DEFAULT, PassListener.NONE);
+        assertThat(Double.isFinite(
+                        objective.evaluate(new double[] {0.3, 1.5}, HESSIAN).sse()))
+                .isFalse();
+        assertClose(
+                objective.evaluate(NEAR_UNIT_ROOT, HESSIAN),
+                evaluateSequentially(values, OVER_DIFFERENCED, NEAR_UNIT_ROOT),
+                1e-10);
+    }
+
+    @Test
+    void residualPlanOutputsOneResidualPerRow() {
+        double[] values = generateNoise(9001);
+        for (double theta : new double[] {0.4, -0.9999}) {
+            double[] expected = new double[values.length];
+            for (int t = 2; t < values.length; t++) {
+                expected[t] =
+                        values[t] - values[t - 1] - 0.3 * (values[t - 1] - values[t - 2]) - theta * expected[t - 1];
+            }
+            for (int chunkCount : new int[] {1, 7, values.length}) {
+                LocalSeries series = LocalSeries.of(values, chunkCount);
+                ResidualPlan plan = ResidualPlan.prepare(series, OVER_DIFFERENCED, new double[] {0.3, theta});
+                List<double[]> outputs =
+                        series.runTask(plan.task(), plan.chunkInputs()).chunkOutputs();
+                double[] residuals = Doubles.concat(outputs.toArray(double[][]::new));
+                assertElementsClose(residuals, expected, 1e-10);
+            }
+        }
+    }
+
+    private static List<Double> recordMismatches(LocalSeries series, FitOptions options, double[] coefficients) {
+        List<Double> mismatches = new ArrayList<>();
+        new ChunkedObjective(series, OVER_DIFFERENCED, options, (_, mismatch) -> mismatches.add(mismatch))
+                .evaluate(coefficients, HESSIAN);
+        return mismatches;
+    }
+
+    private static Arguments createCase(String order, double tolerance, double... coefficients) {
+        return Arguments.of(Order.parse(order), tolerance, coefficients);
+    }
+
+    private static double[] generateNoise(int rowCount) {
+        return new Random(1).doubles(rowCount, -1, 1).toArray();
+    }
+
+    private static Evaluation evaluateSequentially(double[] values, Order order, double[] coefficients) {
+        return new SequentialObjective(MemorySegment.ofArray(values), order).evaluate(coefficients, HESSIAN);
+    }
+
+    /** Compares each derivative that {@code actual} has, relative to the scale that the Hessian's diagonal gives it. */
+    private static void assertClose(Evaluation actual, Evaluation expected, double tolerance) {
+        assertThat(actual.sse()).isCloseTo(expected.sse(), within(tolerance * expected.sse()));
+        double norm = Math.sqrt(expected.sse());
+        double[] scales = new double[expected.gradient().length];
+        Arrays.setAll(scales, i -> norm + Math.sqrt(Math.abs(expected.hessian()[i][i])));
+        for (int row = 0; row < actual.gradient().length; row++) {
+            assertThat(actual.gradient()[row])
+                    .isCloseTo(expected.gradient()[row], within(tolerance * norm * scales[row]));
+            for (int column = 0; column < actual.hessian().length; column++) {
+                assertThat(actual.hessian()[row][column])
+                        .isCloseTo(expected.hessian()[row][column], within(tolerance * scales[row] * scales[column]));
+            }
+        }
+        assertElementsClose(actual.lastResiduals(), expected.lastResiduals(), tolerance * norm);
+    }
+
+    private static void assertElementsClose(double[] actual, double[] expected, double tolerance) {
+        assertThat(actual).hasSameSizeAs(expected);
+        for (int i = 0; i < actual.length; i++) {
+            assertThat(actual[i]).as("element %s of %s", i, actual.length).isCloseTo(expected[i], within(tolerance));
+        }
+    }
+}

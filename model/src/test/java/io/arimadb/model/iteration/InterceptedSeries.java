@@ -1,0 +1,42 @@
+package io.arimadb.model.iteration;
+
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.TaskResult;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** A series whose tasks go to {@code taskRunner}, which can observe them or inject a fault. */
+record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, List<double[]>, TaskResult> taskRunner)
+        implements ChunkedSeries {
+    @Override
+    public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
+        return taskRunner.apply(task, chunkInputs);
+    }
+
+    @Override
+    public long getRowCount() {
+        return delegate.getRowCount();
+    }
+
+    @Override
+    public int getChunkCount() {
+        return delegate.getChunkCount();
+    }
+
+    @Override
+    public int getChunkRowCount(int chunkIndex) {
+        return delegate.getChunkRowCount(chunkIndex);
+    }
+
+    @Override
+    public double[] readValues(long firstRowIndex, int count) {
+        return delegate.readValues(firstRowIndex, count);
+    }
+
+    @Override
+    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+        return delegate.memoize(key, type, computation);
+    }
+}
