@@ -2,6 +2,8 @@ package io.arimadb.model;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -37,6 +39,22 @@ public record Order(List<Factor> factors) {
         @Override
         public String toString() {
             return "(" + p + "," + d + "," + q + ")" + (period == 1 ? "" : "[" + period + "]");
+        }
+    }
+
+    /** The coefficients of one factor's AR or MA polynomial: {@code degree} of them, from index {@code offset}. */
+    public record Polynomial(int offset, int degree, int period) {
+        public int getEnd() {
+            return offset + degree;
+        }
+
+        /** Returns the lag of the term at {@code index} in the coefficient vector. */
+        public int getLag(int index) {
+            return (index - offset + 1) * period;
+        }
+
+        public double[] copyFrom(double[] coefficients) {
+            return Arrays.copyOfRange(coefficients, offset, getEnd());
         }
     }
 
@@ -92,6 +110,16 @@ public record Order(List<Factor> factors) {
         return getArOffset(factorIndex) + factors.get(factorIndex).p();
     }
 
+    /** Returns the AR polynomials that have coefficients. */
+    public List<Polynomial> getArPolynomials() {
+        return getPolynomials(_ -> 0, Factor::p);
+    }
+
+    /** Returns the MA polynomials that have coefficients. */
+    public List<Polynomial> getMaPolynomials() {
+        return getPolynomials(Factor::p, Factor::q);
+    }
+
     /** Returns the degree of the expanded AR polynomial: the number of leading residuals that are defined as zero. */
     public int getArLag() {
         return sum(factors, f -> f.p() * f.period());
@@ -115,6 +143,18 @@ public record Order(List<Factor> factors) {
     @Override
     public String toString() {
         return factors.stream().map(Factor::toString).collect(Collectors.joining());
+    }
+
+    private List<Polynomial> getPolynomials(ToIntFunction<Factor> offsetInFactor, ToIntFunction<Factor> degree) {
+        List<Polynomial> polynomials = new ArrayList<>();
+        int offset = 0;
+        for (Factor factor : factors) {
+            if (degree.applyAsInt(factor) > 0) {
+                polynomials.add(new Polynomial(offset + offsetInFactor.applyAsInt(factor), degree.applyAsInt(factor), factor.period()));
+            }
+            offset += factor.p() + factor.q();
+        }
+        return polynomials;
     }
 
     private static int sum(List<Factor> factors, ToIntFunction<Factor> term) {

@@ -1,0 +1,166 @@
+package io.arimadb.model.optimizer;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Minimizes {@code ln(SSE) / 2} over the box of a {@link ParameterTransform} by trust-region Newton with an active set.
+ *
+ * <p>It stops on the size of the Newton step, never on the change in SSE, which rounding hides long before the
+ * coefficients have seven digits.
+ */
+public final class NewtonOptimizer {
+    private static final double INITIAL_RADIUS = 0.5;
+    private static final double MAX_RADIUS = 1;
+    private static final double MIN_RADIUS = 1e-14;
+    private static final double MIN_GAIN_RATIO = 1e-4;
+    private static final double RELATIVE_STEP_TOLERANCE = 1e-7;
+    private static final double ABSOLUTE_STEP_TOLERANCE = 1e-13;
+
+    /** A predicted decrease below this is hidden by the rounding error of SSE. */
+    private static final double MIN_MEASURABLE_DECREASE = 1e-13;
+
+    /** The increase that is attributed to rounding when the predicted decrease is not measurable. */
+    private static final double MAX_ROUNDING_INCREASE = 5e-12;
+
+    /** The sum of squares as a function of the coefficients. */
+    public interface Function {
+        Quadratic evaluate(double[] coefficients);
+
+        /** Called when the point that was evaluated last becomes the current point. */
+        default void onAccept() {}
+    }
+
+    /** The last accepted point, with the expansion of the sum of squares in coefficients there. */
+    public record Result(double[] point, double[] coefficients, Quadratic sumOfSquares, int stepCount, boolean converged) {}
+
+    /** A step, with whether it is the unconstrained minimum in the free coordinates. */
+    private record Step(double[] vector, boolean isNewton) {}
+
+    private final Function function;
+    private final ParameterTransform transform;
+    private double[] point;
+    private double[] coefficients;
+    private Quadratic sumOfSquares;
+    private Quadratic model;
+    private double radius = INITIAL_RADIUS;
+    private int stepCount;
+
+    private NewtonOptimizer(Function function, ParameterTransform transform, double[] start) {
+        this.function = function;
+        this.transform = transform;
+        point = start;
+        coefficients = transform.toCoefficients(start);
+        sumOfSquares = function.evaluate(coefficients);
+        model = transform.toLogObjective(point, sumOfSquares);
+        function.onAccept();
+    }
+
+    /** Takes at most {@code maxStepCount} steps from {@code start}, with one evaluation per step, accepted or not. */
+    public static Result minimize(Function function, ParameterTransform transform, double[] start, int maxStepCount) {
+        NewtonOptimizer optimizer = new NewtonOptimizer(function, transform, start);
+        boolean converged = optimizer.iterate(maxStepCount);
+        return new Result(optimizer.point, optimizer.coefficients, optimizer.sumOfSquares, optimizer.stepCount, converged);
+    }
+
+    private boolean iterate(int maxStepCount) {
+        while (model.isFinite() && stepCount < maxStepCount && radius >= MIN_RADIUS) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the fit was canceled");
+            }
+            Step step = computeStep();
+            double[] trialPoint = clampToBox(step.vector());
+            double[] displacement = new double[point.length];
+            Arrays.setAll(displacement, i -> trialPoint[i] - point[i]);
+            double predictedDecrease = -model.predictChange(displacement);
+            double[] trialCoefficients = transform.toCoefficients(trialPoint);
+            boolean negligible = step.isNewton() && isWithinTolerance(trialCoefficients);
+            // Next to the unit circle, a step within the tolerance can still lower SSE measurably: take it if it does.
+            if (negligible && predictedDecrease < MIN_MEASURABLE_DECREASE) {
+                return true;
+            }
+            double gainRatio = predictedDecrease > 0 ? tryPoint(trialPoint, trialCoefficients, predictedDecrease) : 0;
+            if (negligible && gainRatio <= MIN_GAIN_RATIO) {
+                return true;
+            }
+            if (gainRatio < 0.25) {
+                radius = TrustRegion.computeNorm(step.vector()) / 4;
+            } else if (gainRatio > 0.75 && !step.isNewton()) {
+                radius = Math.min(2 * radius, MAX_RADIUS);
+            }
+        }
+        return false;
+    }
+
+    /** Solves the subproblem, freezing coordinates that the gradient or the step pushes out of the box. */
+    private Step computeStep() {
+        double[] vector = new double[point.length];
+        int[] free = new int[point.length];
+        Arrays.setAll(free, i -> i);
+        free = removeIf(free, i -> leavesBox(i, -model.gradient()[i]));
+        while (true) {
+            Quadratic subproblem = model.selectCoordinates(free);
+            double @Nullable [] newtonStep = TrustRegion.computeNewtonStep(subproblem);
+            boolean isNewton = newtonStep != null && TrustRegion.computeNorm(newtonStep) <= radius;
+            double[] freeStep = newtonStep != null && isNewton ? newtonStep : TrustRegion.computeBoundaryStep(subproblem, radius);
+            Arrays.fill(vector, 0);
+            for (int i = 0; i < free.length; i++) {
+                vector[free[i]] = freeStep[i];
+            }
+            int[] stillFree = removeIf(
+                    free, i -> leavesBox(i, vector[i]) || transform.isBelowMeanResolution(i, vector[i], coefficients));
+            if (stillFree.length == free.length) {
+                return new Step(vector, isNewton);
+            }
+            free = stillFree;
+        }
+    }
+
+    /** Evaluates a point, moves to it if it is better, and returns the actual over the predicted decrease. */
+    private double tryPoint(double[] trialPoint, double[] trialCoefficients, double predictedDecrease) {
+        stepCount++;
+        Quadratic trial = function.evaluate(trialCoefficients);
+        if (!trial.isFinite() || trial.value() <= 0) {
+            return 0;
+        }
+        double decrease = 0.5 * StrictMath.log(sumOfSquares.value() / trial.value());
+        boolean hiddenByRounding = predictedDecrease < MIN_MEASURABLE_DECREASE && decrease > -MAX_ROUNDING_INCREASE;
+        double gainRatio = hiddenByRounding ? 1 : decrease / predictedDecrease;
+        if (gainRatio > MIN_GAIN_RATIO) {
+            point = trialPoint;
+            coefficients = trialCoefficients;
+            sumOfSquares = trial;
+            model = transform.toLogObjective(point, trial);
+            function.onAccept();
+        }
+        return gainRatio;
+    }
+
+    private boolean leavesBox(int index, double direction) {
+        return Math.abs(point[index]) >= transform.getBound(index) && direction * point[index] > 0;
+    }
+
+    private double[] clampToBox(double[] step) {
+        double[] trialPoint = new double[point.length];
+        Arrays.setAll(trialPoint, i -> Math.clamp(point[i] + step[i], -transform.getBound(i), transform.getBound(i)));
+        return trialPoint;
+    }
+
+    private boolean isWithinTolerance(double[] trialCoefficients) {
+        for (int i = 0; i < coefficients.length; i++) {
+            double tolerance = RELATIVE_STEP_TOLERANCE * Math.abs(coefficients[i])
+                    + ABSOLUTE_STEP_TOLERANCE * transform.getUnit(i);
+            if (Math.abs(trialCoefficients[i] - coefficients[i]) > tolerance) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static int[] removeIf(int[] indexes, IntPredicate predicate) {
+        return Arrays.stream(indexes).filter(predicate.negate()).toArray();
+    }
+}

@@ -1,0 +1,43 @@
+package io.arimadb.model.summary;
+
+import io.arimadb.model.Order;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The differencing of an order. Orders with equal differencing share a summary.
+ *
+ * @param periods the period of each single difference
+ */
+public record Differencing(List<Integer> periods) {
+    public static final Differencing NONE = new Differencing(List.of());
+
+    public static Differencing of(Order order) {
+        List<Integer> periods = new ArrayList<>();
+        order.factors().forEach(factor -> periods.addAll(Collections.nCopies(factor.d(), factor.period())));
+        return new Differencing(List.copyOf(periods));
+    }
+
+    /** Returns the number of rows that the differencing consumes. */
+    int getLag() {
+        int lag = 0;
+        for (int period : periods) {
+            lag += period;
+        }
+        return lag;
+    }
+
+    /** Returns the differenced values, {@link #getLag} fewer than {@code values}, which it overwrites. */
+    double[] apply(double[] values) {
+        int length = values.length;
+        for (int period : periods) {
+            length = Math.max(length - period, 0);
+            for (int i = 0; i < length; i++) {
+                values[i] = values[i + period] - values[i];
+            }
+        }
+        return Arrays.copyOf(values, length);
+    }
+}
