@@ -150,7 +150,8 @@ public record Order(List<Factor> factors) {
         int offset = 0;
         for (Factor factor : factors) {
             if (degree.applyAsInt(factor) > 0) {
-                polynomials.add(new Polynomial(offset + offsetInFactor.applyAsInt(factor), degree.applyAsInt(factor), factor.period()));
+                polynomials.add(new Polynomial(
+                        offset + offsetInFactor.applyAsInt(factor), degree.applyAsInt(factor), factor.period()));
             }
             offset += factor.p() + factor.q();
         }
@@ -166,10 +167,6 @@ public record Order(List<Factor> factors) {
     }
 
     private static void checkRange(String name, int value, int minimum, int maximum) {
-        if (value < minimum || value > maximum) {
-            throw new ArimadbException(
-                    value > maximum ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.INVALID_PARAMETER_VALUE,
-                    "invalid order: " + name + " is " + value + ", but must be from " + minimum + " to " + maximum);
-        }
+        Arguments.checkRange("invalid order: " + name, value, minimum, maximum);
     }
 }

@@ -1,7 +1,10 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.summary.Residuals;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -17,7 +20,11 @@ final class ForecastState {
 
     private record SparsePolynomial(double[] coefficients, int[] positiveLags) {
         SparsePolynomial(double[] coefficients) {
-            this(coefficients, IntStream.range(1, coefficients.length).filter(lag -> coefficients[lag] != 0).toArray());
+            this(
+                    coefficients,
+                    IntStream.range(1, coefficients.length)
+                            .filter(lag -> coefficients[lag] != 0)
+                            .toArray());
         }
 
         /** Applies every term but the leading one at {@code index}. */
@@ -32,11 +39,25 @@ final class ForecastState {
 
     ForecastState(FittedModel model, double[] lastValues, double[] lastResiduals) {
         double[] phi = LagPolynomials.expandAr(model.order(), model.coefficients());
-        valuePolynomial = new SparsePolynomial(LagPolynomials.multiply(LagPolynomials.expandDifferencing(model.order()), phi));
+        valuePolynomial =
+                new SparsePolynomial(LagPolynomials.multiply(LagPolynomials.expandDifferencing(model.order()), phi));
         residualPolynomial = new SparsePolynomial(LagPolynomials.expandMa(model.order(), model.coefficients()));
         intercept = model.getMean() * Arrays.stream(phi).sum();
         this.lastValues = lastValues;
         this.lastResiduals = lastResiduals;
+    }
+
+    /** Returns the state after the first {@code rowCount} rows of {@code series}. */
+    static ForecastState read(FittedModel model, ChunkedSeries series, long rowCount) {
+        int valueCount = model.order().getConditioningRowCount();
+        int residualCount = model.order().getMaLag();
+        Arguments.checkRowCount("a forecast of order " + model.order(), rowCount, valueCount + residualCount + 1L);
+        return new ForecastState(
+                model,
+                series.readValues(rowCount - valueCount, valueCount),
+                residualCount == 0
+                        ? new double[0]
+                        : new Residuals(model, series).readValues(rowCount - residualCount, residualCount));
     }
 
     /** Returns the expected values of the next {@code stepCount} rows. */

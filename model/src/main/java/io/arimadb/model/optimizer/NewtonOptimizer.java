@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.hipparchus.util.MathArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,8 @@ public final class NewtonOptimizer {
     }
 
     /** The last accepted point, with the expansion of the sum of squares in coefficients there. */
-    public record Result(double[] point, double[] coefficients, Quadratic sumOfSquares, int stepCount, boolean converged) {}
+    public record Result(
+            double[] point, double[] coefficients, Quadratic sumOfSquares, int stepCount, boolean converged) {}
 
     /** A step, with whether it is the unconstrained minimum in the free coordinates. */
     private record Step(double[] vector, boolean isNewton) {}
@@ -52,8 +54,8 @@ public final class NewtonOptimizer {
     private NewtonOptimizer(Function function, ParameterTransform transform, double[] start) {
         this.function = function;
         this.transform = transform;
-        point = start;
-        coefficients = transform.toCoefficients(start);
+        point = transform.clampToBox(start);
+        coefficients = transform.toCoefficients(point);
         sumOfSquares = function.evaluate(coefficients);
         model = transform.toLogObjective(point, sumOfSquares);
         function.onAccept();
@@ -63,7 +65,8 @@ public final class NewtonOptimizer {
     public static Result minimize(Function function, ParameterTransform transform, double[] start, int maxStepCount) {
         NewtonOptimizer optimizer = new NewtonOptimizer(function, transform, start);
         boolean converged = optimizer.iterate(maxStepCount);
-        return new Result(optimizer.point, optimizer.coefficients, optimizer.sumOfSquares, optimizer.stepCount, converged);
+        return new Result(
+                optimizer.point, optimizer.coefficients, optimizer.sumOfSquares, optimizer.stepCount, converged);
     }
 
     private boolean iterate(int maxStepCount) {
@@ -72,10 +75,8 @@ public final class NewtonOptimizer {
                 throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the fit was canceled");
             }
             Step step = computeStep();
-            double[] trialPoint = clampToBox(step.vector());
-            double[] displacement = new double[point.length];
-            Arrays.setAll(displacement, i -> trialPoint[i] - point[i]);
-            double predictedDecrease = -model.predictChange(displacement);
+            double[] trialPoint = transform.clampToBox(MathArrays.ebeAdd(point, step.vector()));
+            double predictedDecrease = -model.predictChange(MathArrays.ebeSubtract(trialPoint, point));
             double[] trialCoefficients = transform.toCoefficients(trialPoint);
             boolean negligible = step.isNewton() && isWithinTolerance(trialCoefficients);
             // Next to the unit circle, a step within the tolerance can still lower SSE measurably: take it if it does.
@@ -105,7 +106,8 @@ public final class NewtonOptimizer {
             Quadratic subproblem = model.selectCoordinates(free);
             double @Nullable [] newtonStep = TrustRegion.computeNewtonStep(subproblem);
             boolean isNewton = newtonStep != null && TrustRegion.computeNorm(newtonStep) <= radius;
-            double[] freeStep = newtonStep != null && isNewton ? newtonStep : TrustRegion.computeBoundaryStep(subproblem, radius);
+            double[] freeStep =
+                    newtonStep != null && isNewton ? newtonStep : TrustRegion.computeBoundaryStep(subproblem, radius);
             Arrays.fill(vector, 0);
             for (int i = 0; i < free.length; i++) {
                 vector[free[i]] = freeStep[i];
@@ -140,13 +142,7 @@ public final class NewtonOptimizer {
     }
 
     private boolean leavesBox(int index, double direction) {
-        return Math.abs(point[index]) >= transform.getBound(index) && direction * point[index] > 0;
-    }
-
-    private double[] clampToBox(double[] step) {
-        double[] trialPoint = new double[point.length];
-        Arrays.setAll(trialPoint, i -> Math.clamp(point[i] + step[i], -transform.getBound(i), transform.getBound(i)));
-        return trialPoint;
+        return transform.isAtBound(point, index) && direction * point[index] > 0;
     }
 
     private boolean isWithinTolerance(double[] trialCoefficients) {

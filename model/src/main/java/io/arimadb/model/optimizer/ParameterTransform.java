@@ -5,6 +5,7 @@ import io.arimadb.model.Order.Polynomial;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Maps the optimizer's coordinates to a coefficient vector.
@@ -14,10 +15,15 @@ import java.util.List;
  * coordinate of the mean is its distance from the sample mean in standard deviations.
  */
 public final class ParameterTransform {
+    /** Covers the rounding of a coordinate at its bound when it is converted to coefficients and back. */
+    private static final double BOUND_TOLERANCE = 1e-5;
+
     private final List<Polynomial> polynomials = new ArrayList<>();
     private final int meanIndex;
     private final double sampleMean;
-    private final double bound;
+
+    /** The limit on the absolute value of each coordinate. */
+    private final double[] bounds;
 
     /** The factor from a polynomial's Durbin-Levinson coefficient, or the mean's coordinate, to the coefficient. */
     private final double[] scales;
@@ -25,23 +31,27 @@ public final class ParameterTransform {
     /**
      * The feasible region.
      *
-     * @param margin the least distance of a partial autocorrelation from -1 and 1
+     * @param arMargin the least distance of an AR partial autocorrelation from -1 and 1
+     * @param maMargin the same for the MA polynomials
      * @param maRootRadius shrinks the MA polynomials' inverse roots into a disc of this radius; 1 leaves them unchanged
      */
-    public record Region(double margin, double maRootRadius) {}
+    public record Region(double arMargin, double maMargin, double maRootRadius) {}
 
     public ParameterTransform(
             Order order, boolean includeMean, double sampleMean, double standardDeviation, Region region) {
         this.meanIndex = order.getCoefficientCount();
         this.sampleMean = sampleMean;
-        this.bound = 0.5 * StrictMath.log(2 / region.margin() - 1);
         this.scales = new double[meanIndex + (includeMean ? 1 : 0)];
         Arrays.fill(scales, 0, meanIndex, 1);
         Arrays.fill(scales, meanIndex, scales.length, standardDeviation);
+        this.bounds = new double[scales.length];
+        Arrays.fill(bounds, 0, meanIndex, toCoordinate(1 - region.arMargin()));
+        Arrays.fill(bounds, meanIndex, bounds.length, Double.POSITIVE_INFINITY);
         polynomials.addAll(order.getArPolynomials());
         for (Polynomial polynomial : order.getMaPolynomials()) {
             polynomials.add(polynomial);
             for (int i = polynomial.offset(); i < polynomial.getEnd(); i++) {
+                bounds[i] = toCoordinate(1 - region.maMargin());
                 scales[i] = -StrictMath.pow(region.maRootRadius(), polynomial.getLag(i));
             }
         }
@@ -51,9 +61,15 @@ public final class ParameterTransform {
         return scales.length;
     }
 
-    /** Returns the limit on the absolute value of a coordinate. */
-    double getBound(int index) {
-        return index == meanIndex ? Double.POSITIVE_INFINITY : bound;
+    boolean isAtBound(double[] point, int index) {
+        return Math.abs(point[index]) >= bounds[index];
+    }
+
+    /** Returns the point of the box that is closest to {@code point}. */
+    double[] clampToBox(double[] point) {
+        double[] clamped = new double[point.length];
+        Arrays.setAll(clamped, i -> Math.clamp(point[i], -bounds[i], bounds[i]));
+        return clamped;
     }
 
     /** Returns the magnitude against which the absolute error of a coefficient is measured. */
@@ -62,7 +78,7 @@ public final class ParameterTransform {
     }
 
     public boolean isAtBoundary(double[] point) {
-        return Arrays.stream(point, 0, meanIndex).anyMatch(coordinate -> Math.abs(coordinate) >= bound);
+        return IntStream.range(0, meanIndex).anyMatch(index -> isAtBound(point, index));
     }
 
     /** Returns whether {@code step} in coordinate {@code index} is smaller than the spacing of doubles at the mean. */
@@ -92,8 +108,10 @@ public final class ParameterTransform {
             Arrays.setAll(unscaled, i -> coefficients[polynomial.offset() + i] / scales[polynomial.offset() + i]);
             double[] partials = PartialAutocorrelations.fromCoefficients(unscaled);
             for (int i = 0; i < partials.length; i++) {
-                double partial = Math.clamp(partials[i], -1, 1);
-                point[polynomial.offset() + i] = Math.clamp(0.5 * StrictMath.log((1 + partial) / (1 - partial)), -bound, bound);
+                int index = polynomial.offset() + i;
+                double coordinate = toCoordinate(Math.clamp(partials[i], -1, 1));
+                boolean atBound = Math.abs(coordinate) > bounds[index] - BOUND_TOLERANCE;
+                point[index] = atBound ? Math.copySign(bounds[index], coordinate) : coordinate;
             }
         }
         if (meanIndex < point.length) {
@@ -151,6 +169,10 @@ public final class ParameterTransform {
             }
             curvature[offset + i][offset + i] = -2 * partials[i] * directionalDerivative;
         }
+    }
+
+    private static double toCoordinate(double partial) {
+        return 0.5 * StrictMath.log1p(2 * partial / (1 - partial));
     }
 
     private static double[] toPartials(double[] point, Polynomial polynomial) {

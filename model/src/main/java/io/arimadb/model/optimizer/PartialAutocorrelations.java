@@ -34,8 +34,25 @@ public final class PartialAutocorrelations {
         }
     }
 
+    /** Returns the partial autocorrelations from lag 1, given the autocovariances from lag 0. */
+    public static double[] fromAutocovariances(double[] autocovariances) {
+        double[] partials = new double[autocovariances.length - 1];
+        double[] predictor = {};
+        double errorVariance = autocovariances[0];
+        for (int m = 0; m < partials.length; m++) {
+            double covariance = autocovariances[m + 1];
+            for (int i = 0; i < m; i++) {
+                covariance -= predictor[i] * autocovariances[m - i];
+            }
+            partials[m] = covariance / errorVariance;
+            errorVariance *= (1 - partials[m]) * (1 + partials[m]);
+            predictor = increaseDegree(predictor, partials[m]);
+        }
+        return partials;
+    }
+
     /** One Durbin-Levinson step: returns the coefficients of the next degree. */
-    public static double[] increaseDegree(double[] coefficients, double partial) {
+    private static double[] increaseDegree(double[] coefficients, double partial) {
         double[] next = subtractReversed(coefficients, coefficients.length, partial);
         next[coefficients.length] = partial;
         return next;
@@ -50,7 +67,7 @@ public final class PartialAutocorrelations {
             scaled[i] = coefficients[i] / power;
         }
         for (double partial : fromCoefficients(scaled)) {
-            if (Math.abs(partial) >= 1) {
+            if (!(Math.abs(partial) < 1)) {
                 return false;
             }
         }

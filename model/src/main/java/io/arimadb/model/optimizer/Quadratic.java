@@ -1,7 +1,17 @@
 package io.arimadb.model.optimizer;
 
+import java.util.Arrays;
+import org.hipparchus.util.MathArrays;
+
 /** The second-order Taylor expansion of a function at one point. */
 public record Quadratic(double value, double[] gradient, double[][] hessian) {
+    /** Returns the expansion of the sum of two functions. */
+    public Quadratic add(Quadratic other) {
+        double[][] hessianSum = new double[hessian.length][];
+        Arrays.setAll(hessianSum, i -> MathArrays.ebeAdd(hessian[i], other.hessian[i]));
+        return new Quadratic(value + other.value, MathArrays.ebeAdd(gradient, other.gradient), hessianSum);
+    }
+
     /** Returns the change in value that the expansion predicts for {@code step}. */
     double predictChange(double[] step) {
         double change = 0;

@@ -1,6 +1,8 @@
 package io.arimadb.model.series;
 
 import io.arimadb.model.kernel.ChunkEvaluation;
+import io.arimadb.model.summary.ResidualTasks;
+import io.arimadb.model.summary.SummaryTask;
 import java.util.List;
 
 /** Executes tasks on one chunk. A result depends only on the chunk's values and on its own {@link TaskInput}. */
@@ -10,6 +12,15 @@ public final class ChunkOperations {
 
     /** Outputs the chunk's residuals, one per row. */
     public static final int RESIDUALS = 2;
+
+    /** Sums the lagged products of the differenced values. */
+    public static final int SUMMARIZE = 3;
+
+    /** Outputs the chunk's residuals within a range of rows. */
+    public static final int RESIDUAL_RANGE = 4;
+
+    /** Sums the lagged products of the residuals. */
+    public static final int RESIDUAL_SUMMARY = 5;
 
     private ChunkOperations() {}
 
@@ -23,6 +34,9 @@ public final class ChunkOperations {
         return switch (operation) {
             case EVALUATE -> ChunkEvaluation.evaluateTask(values, input);
             case RESIDUALS -> new TaskResult(new double[0], List.of(ChunkEvaluation.computeResiduals(values, input)));
+            case SUMMARIZE -> SummaryTask.execute(values, input);
+            case RESIDUAL_RANGE -> ResidualTasks.executeRange(values, input);
+            case RESIDUAL_SUMMARY -> ResidualTasks.executeSummary(values, input);
             default -> throw new IllegalArgumentException("unknown chunk operation " + operation);
         };
     }

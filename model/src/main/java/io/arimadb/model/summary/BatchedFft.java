@@ -15,8 +15,9 @@ import jdk.incubator.vector.VectorSpecies;
 final class BatchedFft {
     static final int LANE_COUNT = 8;
     static final int STRIDE = 2 * LANE_COUNT;
-    static final VectorSpecies<Double> SPECIES =
-            DoubleVector.SPECIES_PREFERRED.length() > LANE_COUNT ? DoubleVector.SPECIES_512 : DoubleVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() > LANE_COUNT
+            ? DoubleVector.SPECIES_512
+            : DoubleVector.SPECIES_PREFERRED;
 
     private static final Map<Integer, BatchedFft> INSTANCES = new ConcurrentHashMap<>();
 

@@ -9,11 +9,10 @@ package io.arimadb.model.summary;
  * @param sum the sum of the chunk's centered values
  * @param pairSums for each lag, the sum of both centered factors of every product
  */
-public record ChunkSummary(
-        int rowCount, int historyCount, double center, double sum, double[] products, double[] pairSums) {
+record ChunkSummary(int rowCount, int historyCount, double center, double sum, double[] products, double[] pairSums) {
 
     /** Summarizes the {@code values} after the first {@code historyCount}, and overwrites the array. */
-    public static ChunkSummary compute(double[] values, int historyCount, int lagCount) {
+    static ChunkSummary compute(double[] values, int historyCount, int lagCount) {
         int rowCount = values.length - historyCount;
         double center = LagSequences.sum(values, historyCount, values.length) / Math.max(rowCount, 1);
         for (int i = 0; i < values.length; i++) {
@@ -33,7 +32,7 @@ public record ChunkSummary(
     }
 
     /** Returns the products centered on {@code commonCenter}, then the sum of the values so centered. Both add up. */
-    public double[] shiftTo(double commonCenter) {
+    double[] shiftTo(double commonCenter) {
         double shift = center - commonCenter;
         double[] sums = new double[products.length + 1];
         for (int lag = 0; lag < products.length; lag++) {

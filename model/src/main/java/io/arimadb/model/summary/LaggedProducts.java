@@ -79,11 +79,15 @@ final class LaggedProducts {
         }
     }
 
-    private static void accumulateVector(double[] current, double[] previous, double[] spectrum, int index, double sign) {
+    private static void accumulateVector(
+            double[] current, double[] previous, double[] spectrum, int index, double sign) {
         DoubleVector real = DoubleVector.fromArray(SPECIES, current, index);
         DoubleVector imag = DoubleVector.fromArray(SPECIES, current, index + LANE_COUNT);
-        DoubleVector pairReal = DoubleVector.fromArray(SPECIES, previous, index).mul(sign).add(real);
-        DoubleVector pairImag = DoubleVector.fromArray(SPECIES, previous, index + LANE_COUNT).mul(sign).add(imag);
+        DoubleVector pairReal =
+                DoubleVector.fromArray(SPECIES, previous, index).mul(sign).add(real);
+        DoubleVector pairImag = DoubleVector.fromArray(SPECIES, previous, index + LANE_COUNT)
+                .mul(sign)
+                .add(imag);
         DoubleVector.fromArray(SPECIES, spectrum, index)
                 .add(real.mul(pairReal).add(imag.mul(pairImag)))
                 .intoArray(spectrum, index);

@@ -1,6 +1,9 @@
 package io.arimadb.model.summary;
 
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.Order;
+import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.optimizer.ParameterTransform.Region;
 import io.arimadb.model.series.ChunkedSeries;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -28,7 +31,10 @@ public final class SeriesSummary {
 
     private final double[] head;
     private final double[] tail;
-    private final double magnitude;
+
+    /** The first and then the last values before differencing. */
+    private final double[] edgeValues;
+
     private final Map<Integer, Decomposition> decompositions = new ConcurrentHashMap<>();
 
     /** The statistics of a series minus those of its {@link Decomposition#edges}. */
@@ -44,23 +50,25 @@ public final class SeriesSummary {
     private record CacheKey(Differencing differencing, int lagCount) {}
 
     /** Reads {@code count} consecutive values into a new array. */
-    public interface ValueReader {
+    interface ValueReader {
         double[] readValues(long firstRowIndex, int count);
     }
 
-    private SeriesSummary(long rowCount, double center, double[] sums, double[] head, double[] tail, double magnitude) {
+    private SeriesSummary(
+            long rowCount, double center, double[] sums, double[] head, double[] tail, double[] edgeValues) {
         this.rowCount = rowCount;
         this.center = center;
         this.sums = sums;
         this.head = head;
         this.tail = tail;
-        this.magnitude = magnitude;
+        this.edgeValues = edgeValues;
     }
 
     /** Returns the summary that all fits of {@code series} share. Chunks cache their parts of it across versions. */
     public static SeriesSummary of(ChunkedSeries series, Differencing differencing, int lagCount) {
-        DoubleFunction<double[]> sumProducts = center ->
-                series.runTask(SummaryTask.create(differencing, lagCount, center), List.of()).sums();
+        DoubleFunction<double[]> sumProducts =
+                center -> series.runTask(SummaryTask.create(differencing, lagCount, center), List.of())
+                        .sums();
         return series.memoize(
                 new CacheKey(differencing, lagCount),
                 SeriesSummary.class,
@@ -69,10 +77,15 @@ public final class SeriesSummary {
 
     /** Summarizes consecutive doubles on the calling thread. */
     public static SeriesSummary of(MemorySegment values, Differencing differencing, int lagCount) {
-        ValueReader reader = (firstRowIndex, count) -> values.asSlice(firstRowIndex * Double.BYTES, (long) count * Double.BYTES)
-                .toArray(ValueLayout.JAVA_DOUBLE_UNALIGNED);
+        ValueReader reader =
+                (firstRowIndex, count) -> values.asSlice(firstRowIndex * Double.BYTES, (long) count * Double.BYTES)
+                        .toArray(ValueLayout.JAVA_DOUBLE_UNALIGNED);
         long rowCount = values.byteSize() / Double.BYTES;
-        return compute(reader, rowCount, differencing, lagCount,
+        return compute(
+                reader,
+                rowCount,
+                differencing,
+                lagCount,
                 center -> sumRange(reader, differencing, lagCount, center, 0, rowCount - differencing.getLag()));
     }
 
@@ -81,20 +94,26 @@ public final class SeriesSummary {
      *
      * @param sumProducts given a center, returns the total of {@link ChunkSummary#shiftTo} over the series
      */
-    public static SeriesSummary compute(
-            ValueReader reader, long undifferencedRowCount, Differencing differencing, int lagCount, DoubleFunction<double[]> sumProducts) {
+    static SeriesSummary compute(
+            ValueReader reader,
+            long undifferencedRowCount,
+            Differencing differencing,
+            int lagCount,
+            DoubleFunction<double[]> sumProducts) {
         long rowCount = undifferencedRowCount - differencing.getLag();
         boolean whole = rowCount <= (long) MIN_ROWS_PER_LAG * lagCount;
         int readCount = whole ? (int) undifferencedRowCount : lagCount + differencing.getLag();
         double[] firstValues = reader.readValues(0, readCount);
-        double[] lastValues = whole ? firstValues.clone() : reader.readValues(undifferencedRowCount - readCount, readCount);
+        double[] lastValues =
+                whole ? firstValues.clone() : reader.readValues(undifferencedRowCount - readCount, readCount);
         double[] edgeValues = Doubles.concat(firstValues, lastValues);
-        double magnitude = Math.max(Doubles.max(edgeValues), -Doubles.min(edgeValues));
         double[] head = differencing.apply(firstValues);
         double[] tail = differencing.apply(lastValues);
-        double center = (LagSequences.sum(head, 0, head.length) + LagSequences.sum(tail, 0, tail.length)) / (2 * head.length);
-        double[] sums = whole ? ChunkSummary.compute(head.clone(), 0, lagCount).shiftTo(center) : sumProducts.apply(center);
-        return new SeriesSummary(rowCount, center, sums, head, tail, magnitude);
+        double center =
+                (LagSequences.sum(head, 0, head.length) + LagSequences.sum(tail, 0, tail.length)) / (2 * head.length);
+        double[] sums =
+                whole ? ChunkSummary.compute(head.clone(), 0, lagCount).shiftTo(center) : sumProducts.apply(center);
+        return new SeriesSummary(rowCount, center, sums, head, tail, edgeValues);
     }
 
     /** Returns the number of differenced values. */
@@ -112,7 +131,17 @@ public final class SeriesSummary {
 
     /** Returns the largest absolute value among the first and last rows, before differencing. */
     public double getMagnitude() {
-        return magnitude;
+        return Math.max(Doubles.max(edgeValues), -Doubles.min(edgeValues));
+    }
+
+    /** Returns the last values before differencing; {@code count} is at most the lag count plus the differencing lag. */
+    public double[] getLastValues(int count) {
+        return Arrays.copyOfRange(edgeValues, edgeValues.length - count, edgeValues.length);
+    }
+
+    /** Returns the optimizer's coordinates for {@code order}, with the mean scaled to this series. */
+    public ParameterTransform createTransform(Order order, boolean includeMean, Region region) {
+        return new ParameterTransform(order, includeMean, getMean(), Math.sqrt(getVariance()), region);
     }
 
     /** Returns the sample autocovariances of lags 0 to {@code maxLag}, each divided by the row count. */
@@ -146,12 +175,14 @@ public final class SeriesSummary {
     }
 
     private Decomposition decompose(int lagCount) {
-        double[] edges = Doubles.concat(Arrays.copyOf(head, lagCount), Arrays.copyOfRange(tail, tail.length - lagCount, tail.length));
+        double[] edges = Doubles.concat(
+                Arrays.copyOf(head, lagCount), Arrays.copyOfRange(tail, tail.length - lagCount, tail.length));
         double[] edgeSums = ChunkSummary.compute(edges.clone(), 0, lagCount).shiftTo(center);
         double[] products = new double[lagCount];
         Arrays.setAll(products, lag -> sums[lag] - edgeSums[lag]);
         return new Decomposition(
-                edges, new Interior(rowCount - edges.length, center, sums[getLagCount()] - edgeSums[lagCount], products));
+                edges,
+                new Interior(rowCount - edges.length, center, sums[getLagCount()] - edgeSums[lagCount], products));
     }
 
     /** Sums the products of the differenced rows from {@code start} to {@code end} pairwise, to limit rounding. */
@@ -159,8 +190,10 @@ public final class SeriesSummary {
             ValueReader reader, Differencing differencing, int lagCount, double center, long start, long end) {
         if (end - start <= MAX_SEQUENTIAL_BLOCK_ROWS) {
             int historyCount = (int) Math.min(start, lagCount - 1);
-            double[] values = reader.readValues(start - historyCount, (int) (end - start) + historyCount + differencing.getLag());
-            return ChunkSummary.compute(differencing.apply(values), historyCount, lagCount).shiftTo(center);
+            double[] values =
+                    reader.readValues(start - historyCount, (int) (end - start) + historyCount + differencing.getLag());
+            return ChunkSummary.compute(differencing.apply(values), historyCount, lagCount)
+                    .shiftTo(center);
         }
         long middle = (start + end) / 2;
         double[] sums = sumRange(reader, differencing, lagCount, center, start, middle);

@@ -24,8 +24,10 @@ public final class SummaryTask {
     public static TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] parameters = input.task().parameters();
         int lagCount = (int) parameters[1];
-        Differencing differencing = new Differencing(
-                Arrays.stream(parameters).skip(2).mapToObj(period -> (int) period).toList());
+        Differencing differencing = new Differencing(Arrays.stream(parameters)
+                .skip(2)
+                .mapToObj(period -> (int) period)
+                .toList());
         ChunkSummary summary = chunk.memoize(
                 new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),
                 ChunkSummary.class,

@@ -112,7 +112,8 @@ final class ToeplitzForm {
             double[] forward = reverse(convolve(products, expandArWithout(second)));
             addHessianBlock(first, second, -1, 2, convolve(forward, otherFactors), taperedGamma);
             if (!first.equals(second)) {
-                addHessianBlock(first, second, 1, 2, convolve(halfFiltered, expandArWithout(first, second)), taperedGamma);
+                addHessianBlock(
+                        first, second, 1, 2, convolve(halfFiltered, expandArWithout(first, second)), taperedGamma);
             }
         }
     }

@@ -1,0 +1,55 @@
+package io.arimadb.model;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SeriesSummary;
+
+/** Rejects the series on which an order has no estimate. */
+public final class SeriesChecks {
+    /** Squares of values in this range, times the gain of a near-unit root, neither overflow nor underflow. */
+    private static final double MAX_MAGNITUDE = 1e100;
+
+    private static final double MIN_MAGNITUDE = 1e-100;
+
+    private SeriesChecks() {}
+
+    /** Requires more residuals after the longest MA lag than there are coefficients, and at least two. */
+    static void checkRowCount(long rowCount, Order order, boolean includeMean) {
+        int coefficientCount = order.getCoefficientCount() + (includeMean ? 1 : 0);
+        int requiredCount = order.getConditioningRowCount() + order.getMaLag() + Math.max(coefficientCount, 1) + 1;
+        Arguments.checkRowCount("order " + order, rowCount, requiredCount);
+    }
+
+    public static void checkVariation(SeriesSummary summary, Order order) {
+        double magnitude = Math.max(summary.getMagnitude(), Math.sqrt(Math.abs(summary.getVariance())));
+        if (magnitude != 0 && !(magnitude >= MIN_MAGNITUDE && magnitude <= MAX_MAGNITUDE)) {
+            throw createException("the magnitude of the values is outside " + MIN_MAGNITUDE + " to " + MAX_MAGNITUDE
+                    + "; rescale the column");
+        }
+        if (isRoundingError(summary.getVariance(), summary, order)) {
+            String differencing = order.getDifferencingLag() == 0 ? "" : " after the differencing of order " + order;
+            throw createException(
+                    "the series is constant" + differencing + ": every value is " + (float) summary.getMean());
+        }
+    }
+
+    static void checkResidualVariation(SeriesSummary summary, Order order, double sumOfSquares) {
+        if (isRoundingError(sumOfSquares / summary.getRowCount(), summary, order)) {
+            throw createException(
+                    "order " + order + " reproduces the series exactly: the residual variance is 0 up to rounding");
+        }
+    }
+
+    /** Each difference can double the rounding error of the stored values. */
+    private static boolean isRoundingError(double variance, SeriesSummary summary, Order order) {
+        double error = Math.scalb(
+                Math.ulp(summary.getMagnitude()),
+                Differencing.of(order).periods().size());
+        return variance <= error * error;
+    }
+
+    private static ArimadbException createException(String message) {
+        return new ArimadbException(ErrorCode.INVALID_SERIES, message);
+    }
+}

@@ -1,0 +1,58 @@
+package io.arimadb.model.diagnostics;
+
+import io.arimadb.model.Arguments;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.SeriesChecks;
+import io.arimadb.model.optimizer.PartialAutocorrelations;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.Residuals;
+import io.arimadb.model.summary.SeriesSummary;
+import java.util.ArrayList;
+import java.util.List;
+import org.hipparchus.special.Gamma;
+
+/** ACF, PACF and Ljung-Box tests for lags 1 to {@code maxLag}, as R's {@code acf}, {@code pacf} and {@code Box.test} define them. */
+public final class Correlogram {
+    private Correlogram() {}
+
+    /** Returns the correlogram of {@code series} after the differencing of {@code order}. */
+    public static List<CorrelogramLag> ofSeries(ChunkedSeries series, Order order, int maxLag) {
+        checkArguments(series, order.getDifferencingLag(), maxLag);
+        SeriesSummary summary = SeriesSummary.of(series, Differencing.of(order), maxLag + 1);
+        SeriesChecks.checkVariation(summary, order);
+        return buildLags(summary, maxLag, 0);
+    }
+
+    /** Returns the correlogram of the residuals of {@code model} on {@code series}, without the conditioning rows. */
+    public static List<CorrelogramLag> ofResiduals(FittedModel model, ChunkedSeries series, int maxLag) {
+        checkArguments(series, model.order().getConditioningRowCount(), maxLag);
+        SeriesSummary summary = new Residuals(model, series).computeSummary(maxLag + 1);
+        SeriesChecks.checkVariation(summary, model.order());
+        return buildLags(summary, maxLag, model.order().getCoefficientCount());
+    }
+
+    private static void checkArguments(ChunkedSeries series, int skippedRowCount, int maxLag) {
+        Arguments.checkRange("max_lag", maxLag, 1, Order.MAX_LAG);
+        Arguments.checkRowCount("max_lag " + maxLag, series.getRowCount(), skippedRowCount + maxLag + 1L);
+    }
+
+    private static List<CorrelogramLag> buildLags(SeriesSummary summary, int maxLag, int fittedCoefficientCount) {
+        double rowCount = (double) summary.getRowCount();
+        double[] autocovariances = summary.getAutocovariances(maxLag);
+        double[] partials = PartialAutocorrelations.fromAutocovariances(autocovariances);
+        List<CorrelogramLag> lags = new ArrayList<>();
+        double ljungBox = 0;
+        for (int lag = 1; lag <= maxLag; lag++) {
+            double acf = autocovariances[lag] / autocovariances[0];
+            ljungBox += rowCount * (rowCount + 2) * acf * acf / (rowCount - lag);
+            int degreesOfFreedom = Math.max(lag - fittedCoefficientCount, 0);
+            double pValue =
+                    degreesOfFreedom == 0 ? Double.NaN : Gamma.regularizedGammaQ(degreesOfFreedom / 2.0, ljungBox / 2);
+            lags.add(new CorrelogramLag(
+                    lag, acf, partials[lag - 1], 1 / Math.sqrt(rowCount), ljungBox, degreesOfFreedom, pValue));
+        }
+        return lags;
+    }
+}

@@ -1,0 +1,116 @@
+package io.arimadb.model.summary;
+
+import com.google.common.math.IntMath;
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import io.arimadb.model.Order.Polynomial;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.optimizer.NewtonOptimizer;
+import io.arimadb.model.optimizer.PartialAutocorrelations;
+import io.arimadb.model.optimizer.Quadratic;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The sum of squares of one order, computed from a {@link SeriesSummary} in a time that does not depend on the row
+ * count. Each evaluation uses the fewest lags within which the MA filter decays. Not thread-safe.
+ */
+public final class SummaryObjective implements NewtonOptimizer.Function {
+    private static final int MIN_LAG_COUNT = 512;
+    private static final int MAX_LAG_COUNT = 16_384;
+    private static final int MIN_EVALUATED_LAG_COUNT = 16;
+
+    /** The summary is accurate if the MA filter decays by {@code exp} of this before the taper starts. */
+    private static final double ACCURATE_DECAY = -24;
+
+    /** The summary locates minima if the MA filter decays by {@code exp} of this before the taper starts. */
+    private static final double USABLE_DECAY = -4;
+
+    private final SeriesSummary summary;
+    private final Order order;
+    private final Map<Integer, double[]> tapers = new HashMap<>();
+
+    public SummaryObjective(SeriesSummary summary, Order order) {
+        this.summary = summary;
+        this.order = new Order(order.factors().stream()
+                .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
+                .toList());
+    }
+
+    /** Returns the lag count of the summary for {@code order}. It takes few values, so that most orders share one. */
+    public static int getLagCount(Order order) {
+        int required = Math.max(32 * order.getMaLag(), 4 * order.getArLag());
+        return IntMath.ceilingPowerOfTwo(Math.clamp(required, MIN_LAG_COUNT, MAX_LAG_COUNT));
+    }
+
+    @Override
+    public Quadratic evaluate(double[] coefficients) {
+        int lagCount = MIN_EVALUATED_LAG_COUNT;
+        while (lagCount <= summary.getLagCount() && !isAccurate(coefficients, lagCount)) {
+            lagCount *= 2;
+        }
+        if (summary.isWhole() && summary.getRowCount() <= (long) SeriesSummary.MIN_ROWS_PER_LAG * lagCount) {
+            return evaluateRows(summary.getHead(), coefficients);
+        }
+        lagCount = Math.min(lagCount, summary.getLagCount());
+        SeriesSummary.Decomposition decomposition = summary.getDecomposition(lagCount);
+        double[] taper = tapers.computeIfAbsent(lagCount, this::createTaper);
+        return ToeplitzForm.evaluate(order, coefficients, decomposition.interior(), taper)
+                .add(evaluateRows(decomposition.edges(), coefficients));
+    }
+
+    /** Returns whether truncating the lags has a negligible effect at {@code coefficients}. */
+    public boolean isAccurate(double[] coefficients) {
+        return summary.isWhole() || isAccurate(coefficients, summary.getLagCount());
+    }
+
+    /** Returns the largest inverse MA root modulus at which the summary locates minima. */
+    double getUsableRootRadius() {
+        return summary.isWhole() ? 1 : getRootRadius(USABLE_DECAY, summary.getLagCount());
+    }
+
+    private boolean isAccurate(double[] coefficients, int lagCount) {
+        if (lagCount < 2 * (order.getArLag() + order.getMaLag())) {
+            return false;
+        }
+        for (Polynomial polynomial : order.getMaPolynomials()) {
+            double[] negated = polynomial.copyFrom(coefficients);
+            Arrays.setAll(negated, i -> -negated[i]);
+            double radius = getRootRadius(ACCURATE_DECAY * polynomial.period(), lagCount);
+            if (!PartialAutocorrelations.hasInverseRootsWithin(negated, radius)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private double getRootRadius(double decay, int lagCount) {
+        return StrictMath.exp(decay / getTaperStart(lagCount));
+    }
+
+    /** The AR filter consumes the last lags; the taper falls from 1 to 0 over the second half of the others. */
+    private double getTaperStart(int lagCount) {
+        return (lagCount - order.getArLag()) / 2.0;
+    }
+
+    private double[] createTaper(int lagCount) {
+        double start = getTaperStart(lagCount);
+        double[] taper = new double[lagCount];
+        for (int lag = 0; lag < lagCount; lag++) {
+            // The smoothstep polynomial with three continuous derivatives.
+            double x = Math.clamp(2 - lag / start, 0, 1);
+            taper[lag] = x * x * x * x * (35 + x * (-84 + x * (70 - 20 * x)));
+        }
+        return LagSequences.mirror(taper);
+    }
+
+    private Quadratic evaluateRows(double[] values, double[] coefficients) {
+        Evaluation evaluation = new SequentialObjective(MemorySegment.ofArray(values), order)
+                .evaluate(coefficients, DerivativeOrder.HESSIAN);
+        return new Quadratic(evaluation.sse(), evaluation.gradient(), evaluation.hessian());
+    }
+}
