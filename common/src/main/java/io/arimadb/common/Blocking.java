@@ -43,6 +43,13 @@ public final class Blocking {
         }
     }
 
+    /** Lets a loop that does not block respond to cancellation. */
+    public static void checkInterrupted() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw toCanceled(new InterruptedException());
+        }
+    }
+
     /** Restores the thread's interrupt flag and returns the exception to throw. */
     public static ArimadbException toCanceled(InterruptedException cause) {
         Thread.currentThread().interrupt();

@@ -1,5 +1,6 @@
 package io.arimadb.sql.auth;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
@@ -7,7 +8,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.security.SecureRandom;
 import java.util.Base64;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -46,17 +46,18 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
                 + encoder.encodeToString(serverKey);
     }
 
-    /** Returns the verifier if {@code text} is the text form of one. */
-    public static Optional<ScramVerifier> parseVerifier(String text) {
+    /** Parses the text form, or throws {@code INVALID_PARAMETER_VALUE}. */
+    @CanIgnoreReturnValue
+    public static ScramVerifier parseVerifier(String text) {
         Matcher matcher = TEXT_FORM.matcher(text);
         if (!matcher.matches()) {
-            return Optional.empty();
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "malformed SCRAM-SHA-256 verifier");
         }
         Base64.Decoder decoder = Base64.getDecoder();
-        return Optional.of(new ScramVerifier(
+        return new ScramVerifier(
                 Integer.parseInt(matcher.group(1)),
                 decoder.decode(matcher.group(2)),
                 decoder.decode(matcher.group(3)),
-                decoder.decode(matcher.group(4))));
+                decoder.decode(matcher.group(4)));
     }
 }

@@ -70,8 +70,8 @@ public final class Casts {
         }
         RoundingMode mode = isFloatingPoint(number) ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP;
         try {
-            return TextValues.checkIntegerRange(
-                    toBigDecimal(number).setScale(0, mode).longValueExact(), targetType);
+            BigDecimal exact = isFloatingPoint(number) ? new BigDecimal(number.doubleValue()) : toBigDecimal(number);
+            return TextValues.checkIntegerRange(exact.setScale(0, mode).longValueExact(), targetType);
         } catch (ArithmeticException | NumberFormatException e) {
             throw TextValues.createRangeError(targetType, number.toString());
         }

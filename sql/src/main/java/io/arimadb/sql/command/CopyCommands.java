@@ -1,0 +1,81 @@
+package io.arimadb.sql.command;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.copy.ColumnSelection;
+import io.arimadb.sql.copy.CopyLoader;
+import io.arimadb.sql.copy.CopyWriter;
+import io.arimadb.sql.protocol.ClientChannel;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import java.util.List;
+
+/** Runs COPY. */
+public record CopyCommands(QueryEngine engine, QueryContext context, ClientChannel channel) {
+    public String copyIn(Statement.CopyIn copy) {
+        Transaction transaction = context.getTransaction();
+        ColumnSelection selection =
+                ColumnSelection.of(transaction.getWritableSchema(copy.tableName()), copy.columnNames());
+        CopyLoader loader = new CopyLoader(
+                copy.tableName(),
+                selection,
+                copy.options(),
+                context.getTimeZone(),
+                rows -> transaction.append(copy.tableName(), rows));
+        return "COPY "
+                + loader.loadRows(channel.startCopyIn(
+                        copy.options().isBinary(), selection.columnIndexes().size()));
+    }
+
+    /** Sends the rows in storage order, without the query engine. */
+    public String copyTableOut(Statement.CopyTableOut copy) {
+        try (ReadView view = context.getTransaction().openView()) {
+            ColumnSelection selection =
+                    ColumnSelection.of(view.getTable(copy.tableName()).schema(), copy.columnNames());
+            List<ResultColumn> columns = selection.getColumns().stream()
+                    .map(column -> new ResultColumn(column.name(), ColumnTypes.toPgType(column.type())))
+                    .toList();
+            ScanRequest request = new ScanRequest(
+                    copy.tableName(),
+                    selection.columnIndexes(),
+                    KeyRange.ALL,
+                    ScanRequest.RowOrder.UNORDERED,
+                    ScanRequest.NO_LIMIT);
+            try (var scan = view.scanRows(request)) {
+                CopyWriter writer = CopyWriter.startCopy(channel, columns, copy.options(), context.getTimeZone());
+                long rowCount = 0;
+                for (RowBatch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+                    Blocking.checkInterrupted();
+                    writer.writeBatch(batch);
+                    rowCount += batch.getRowCount();
+                }
+                writer.finishCopy();
+                return "COPY " + rowCount;
+            }
+        }
+    }
+
+    public String copyQueryOut(Statement.CopyQueryOut copy) {
+        PreparedQuery query = engine.prepare(copy.query().sql(), List.of(), context);
+        Plan.checkNoParameters(query.getParameterTypes());
+        try (var cursor = query.execute(List.of(), context)) {
+            CopyWriter writer =
+                    CopyWriter.startCopy(channel, query.getColumns(), copy.options(), context.getTimeZone());
+            long rowCount = 0;
+            for (; cursor.next(); rowCount++) {
+                Blocking.checkInterrupted();
+                writer.writeRow(cursor::getValue);
+            }
+            writer.finishCopy();
+            return "COPY " + rowCount;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.arimadb.sql.command;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.statement.Expression;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.Casts;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the parameter types of an INSERT or DELETE, and evaluates its expressions. */
+final class ExpressionEvaluator {
+    private final QueryContext context;
+    private final List<PgType> parameterTypes;
+    private @Nullable PreparedQuery computedQuery;
+
+    ExpressionEvaluator(QueryContext context, List<PgType> declaredTypes) {
+        this.context = context;
+        this.parameterTypes = new ArrayList<>(declaredTypes);
+    }
+
+    /** Gives an undeclared parameter in {@code expression} the type of its cast, or else {@code contextType}. */
+    void inferParameterType(Expression expression, PgType contextType) {
+        if (expression instanceof Expression.Cast cast) {
+            inferParameterType(cast.operand(), cast.type());
+        } else if (expression instanceof Expression.Parameter(int index)) {
+            while (parameterTypes.size() <= index) {
+                parameterTypes.add(PgType.UNKNOWN);
+            }
+            if (parameterTypes.get(index) == PgType.UNKNOWN) {
+                parameterTypes.set(index, contextType);
+            }
+        }
+    }
+
+    /** Completes the analysis; {@code command} receives the values of one execution and returns the command tag. */
+    Plan createPlan(Statement.ExpressionStatement statement, QueryEngine engine, Function<Values, String> command) {
+        String sql = statement.computedQuery();
+        if (sql != null) {
+            computedQuery = engine.prepare(sql, List.copyOf(parameterTypes), context);
+            List<PgType> engineTypes = computedQuery.getParameterTypes();
+            for (int index = 0; index < engineTypes.size(); index++) {
+                inferParameterType(new Expression.Parameter(index), engineTypes.get(index));
+            }
+        }
+        parameterTypes.replaceAll(type -> type == PgType.UNKNOWN ? PgType.TEXT : type);
+        return new Plan(parameterTypes, null, parameters -> Result.ofTag(command.apply(new Values(parameters))));
+    }
+
+    /** The values of the expressions in one execution. */
+    final class Values {
+        private final List<@Nullable Object> parameters;
+        private final List<@Nullable Object> computedValues = new ArrayList<>();
+
+        private Values(List<@Nullable Object> parameters) {
+            this.parameters = parameters;
+            if (computedQuery != null) {
+                try (RowCursor cursor = computedQuery.execute(parameters, context)) {
+                    while (cursor.next()) {
+                        for (int index = 0; index < computedQuery.getColumns().size(); index++) {
+                            computedValues.add(cursor.getValue(index));
+                        }
+                    }
+                }
+            }
+        }
+
+        PgType getType(Expression expression) {
+            return switch (expression) {
+                case Expression.Literal literal -> literal.type();
+                case Expression.Parameter parameter -> parameterTypes.get(parameter.index());
+                case Expression.Cast cast -> cast.type();
+                case Expression.Computed computed ->
+                    requireNonNull(computedQuery)
+                            .getColumns()
+                            .get(computed.columnIndex())
+                            .type();
+            };
+        }
+
+        @Nullable
+        Object getValue(Expression expression) {
+            return switch (expression) {
+                case Expression.Literal literal -> literal.value();
+                case Expression.Parameter parameter -> parameters.get(parameter.index());
+                case Expression.Computed computed -> computedValues.get(computed.columnIndex());
+                case Expression.Cast(Expression operand, PgType type) -> {
+                    Object value = getValue(operand);
+                    yield value == null ? null : Casts.castValue(value, getType(operand), type, context.getTimeZone());
+                }
+            };
+        }
+    }
+}

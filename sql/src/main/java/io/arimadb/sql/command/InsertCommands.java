@@ -1,0 +1,103 @@
+package io.arimadb.sql.command;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.copy.ColumnSelection;
+import io.arimadb.sql.copy.RowAssembler;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.statement.Expression;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.Column;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and runs INSERT. */
+public record InsertCommands(QueryEngine engine, QueryContext context) {
+    private static final int BATCH_ROW_COUNT = 1024;
+
+    public Plan planInsertValues(Statement.InsertValues insert, List<PgType> declaredTypes) {
+        int fieldCount = insert.rows().getFirst().size();
+        List<Column> columns = selectColumns(insert.tableName(), insert.columnNames(), fieldCount)
+                .getColumns();
+        ExpressionEvaluator evaluator = new ExpressionEvaluator(context, declaredTypes);
+        for (List<Expression> row : insert.rows()) {
+            for (int index = 0; index < fieldCount; index++) {
+                evaluator.inferParameterType(
+                        row.get(index), ColumnTypes.toPgType(columns.get(index).type()));
+            }
+        }
+        return evaluator.createPlan(insert, engine, values -> insertValues(insert, values));
+    }
+
+    private String insertValues(Statement.InsertValues insert, ExpressionEvaluator.Values values) {
+        // The table may have been replaced since the statement was planned.
+        ColumnSelection selection = selectColumns(
+                insert.tableName(),
+                insert.columnNames(),
+                insert.rows().getFirst().size());
+        RowAssembler assembler = new RowAssembler(selection, context.getTimeZone());
+        for (List<Expression> row : insert.rows()) {
+            for (int index = 0; index < row.size(); index++) {
+                assembler.appendValue(index, values.getValue(row.get(index)), values.getType(row.get(index)));
+            }
+            assembler.endRow();
+        }
+        context.getTransaction().append(insert.tableName(), assembler.buildBatch());
+        return formatTag(insert.rows().size());
+    }
+
+    public Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes) {
+        PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
+        return new Plan(
+                query.getParameterTypes(),
+                null,
+                parameters -> Result.ofTag(
+                        formatTag(insertQueryRows(insert.tableName(), insert.columnNames(), query, parameters))));
+    }
+
+    /** Appends the result of {@code query} and returns its row count. */
+    long insertQueryRows(
+            String tableName, List<String> columnNames, PreparedQuery query, List<@Nullable Object> parameters) {
+        List<ResultColumn> columns = query.getColumns();
+        RowAssembler assembler =
+                new RowAssembler(selectColumns(tableName, columnNames, columns.size()), context.getTimeZone());
+        long rowCount = 0;
+        try (RowCursor cursor = query.execute(parameters, context)) {
+            while (cursor.next()) {
+                for (int index = 0; index < columns.size(); index++) {
+                    assembler.appendValue(
+                            index, cursor.getValue(index), columns.get(index).type());
+                }
+                assembler.endRow();
+                if (++rowCount % BATCH_ROW_COUNT == 0) {
+                    context.getTransaction().append(tableName, assembler.buildBatch());
+                }
+            }
+        }
+        context.getTransaction().append(tableName, assembler.buildBatch());
+        return rowCount;
+    }
+
+    /** Without {@code columnNames}, the fields fill the leading columns. */
+    private ColumnSelection selectColumns(String tableName, List<String> columnNames, int fieldCount) {
+        ColumnSelection selection =
+                ColumnSelection.of(context.getTransaction().getWritableSchema(tableName), columnNames);
+        int columnCount = selection.columnIndexes().size();
+        if (fieldCount > columnCount || (fieldCount < columnCount && !columnNames.isEmpty())) {
+            throw new ArimadbException(
+                    ErrorCode.SYNTAX_ERROR,
+                    "INSERT has " + fieldCount + " expressions for " + columnCount + " target columns");
+        }
+        return new ColumnSelection(selection.schema(), selection.columnIndexes().subList(0, fieldCount));
+    }
+
+    private static String formatTag(long rowCount) {
+        return "INSERT 0 " + rowCount;
+    }
+}

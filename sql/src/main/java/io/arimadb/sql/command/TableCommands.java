@@ -1,0 +1,92 @@
+package io.arimadb.sql.command;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs CREATE TABLE, DROP TABLE and TRUNCATE. */
+public record TableCommands(QueryEngine engine, QueryContext context) {
+    public String createTable(Statement.CreateTable create) {
+        if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
+            context.getTransaction().createTable(create.tableName(), create.schema());
+            create.notices().forEach(context::sendNotice);
+        }
+        return "CREATE TABLE";
+    }
+
+    public Plan planCreateTableAs(Statement.CreateTableAs create, List<PgType> declaredTypes) {
+        PreparedQuery query = engine.prepare(create.query().sql(), declaredTypes, context);
+        return new Plan(
+                query.getParameterTypes(), null, parameters -> Result.ofTag(createTableAs(create, query, parameters)));
+    }
+
+    private String createTableAs(
+            Statement.CreateTableAs create, PreparedQuery query, List<@Nullable Object> parameters) {
+        if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
+            context.getTransaction().createTable(create.tableName(), deriveSchema(create, query.getColumns()));
+            if (create.withData()) {
+                return "SELECT "
+                        + new InsertCommands(engine, context)
+                                .insertQueryRows(create.tableName(), List.of(), query, parameters);
+            }
+        }
+        return "CREATE TABLE AS";
+    }
+
+    private static TableSchema deriveSchema(Statement.CreateTableAs create, List<ResultColumn> queryColumns) {
+        List<String> names = create.columnNames();
+        if (names.size() > queryColumns.size()) {
+            throw new ArimadbException(
+                    ErrorCode.SYNTAX_ERROR,
+                    names.size() + " column names were specified for a query with " + queryColumns.size() + " columns");
+        }
+        List<Column> columns = new ArrayList<>();
+        for (ResultColumn column : queryColumns) {
+            String name = columns.size() < names.size() ? names.get(columns.size()) : column.name();
+            columns.add(ColumnTypes.createColumn(name, column.type(), false));
+        }
+        return TableSchema.of(columns, create.timeColumnName());
+    }
+
+    public String dropTables(Statement.DropTables drop) {
+        for (String tableName : drop.tableNames()) {
+            if (drop.ifExists() && !hasTable(tableName)) {
+                context.sendNotice("table \"%s\" does not exist, skipping".formatted(tableName));
+            } else {
+                context.getTransaction().dropTable(tableName);
+            }
+        }
+        return "DROP TABLE";
+    }
+
+    public String truncateTables(Statement.Truncate truncate) {
+        truncate.tableNames().forEach(context.getTransaction()::truncateTable);
+        return "TRUNCATE TABLE";
+    }
+
+    private boolean shouldSkipCreation(String tableName, boolean ifNotExists) {
+        boolean shouldSkip = ifNotExists && hasTable(tableName);
+        if (shouldSkip) {
+            context.sendNotice("relation \"%s\" already exists, skipping".formatted(tableName));
+        }
+        return shouldSkip;
+    }
+
+    private boolean hasTable(String tableName) {
+        try (ReadView view = context.getTransaction().openView()) {
+            return view.findTable(tableName).isPresent();
+        }
+    }
+}

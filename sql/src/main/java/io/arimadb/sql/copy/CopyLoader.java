@@ -1,0 +1,114 @@
+package io.arimadb.sql.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.protocol.CopyInput;
+import io.arimadb.storage.RowBatch;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Runs COPY FROM: cuts the stream into buffers at row boundaries, parses them, and passes their rows on in order. */
+public final class CopyLoader {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final String tableName;
+    private final ColumnSelection selection;
+    private final CopyOptions options;
+    private final ZoneId timeZone;
+    private final Consumer<RowBatch> rowConsumer;
+    private long lineCount;
+    private long rowCount;
+    private boolean hasEndMarker;
+
+    public CopyLoader(
+            String tableName,
+            ColumnSelection selection,
+            CopyOptions options,
+            ZoneId timeZone,
+            Consumer<RowBatch> rowConsumer) {
+        this.tableName = tableName;
+        this.selection = selection;
+        this.options = options;
+        this.timeZone = timeZone;
+        this.rowConsumer = rowConsumer;
+    }
+
+    /** Reads {@code input} to its end and returns the row count. An error names the first bad line. */
+    public long loadRows(CopyInput input) {
+        byte[] bytes = new byte[BUFFER_BYTES];
+        int length = 0;
+        boolean isFirstBuffer = true;
+        while (true) {
+            length += input.readBytes(bytes, length, bytes.length - length);
+            if (length < bytes.length) {
+                if (length > 0 || isFirstBuffer) {
+                    parseBuffer(bytes, length, isFirstBuffer);
+                }
+                return rowCount;
+            }
+            int rowEnd = findLastRowEnd(bytes, isFirstBuffer);
+            length -= rowEnd;
+            if (length >= SqlLimits.MAX_COPY_ROW_BYTES) {
+                throw addLineNumber(new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "row exceeds the limit of " + SqlLimits.MAX_COPY_ROW_BYTES
+                                + " bytes, or has an unterminated quote"));
+            }
+            byte[] nextBytes = Arrays.copyOfRange(
+                    bytes, rowEnd, rowEnd + Math.clamp(2L * length, BUFFER_BYTES, SqlLimits.MAX_COPY_ROW_BYTES));
+            if (rowEnd > 0) {
+                parseBuffer(bytes, rowEnd, isFirstBuffer);
+                isFirstBuffer = false;
+            }
+            bytes = nextBytes;
+        }
+    }
+
+    private int findLastRowEnd(byte[] bytes, boolean isFirstBuffer) {
+        return switch (options.format) {
+            case TEXT -> TextReader.findLastRowEnd(bytes, bytes.length);
+            case CSV -> CsvReader.findLastRowEnd(bytes, bytes.length, options);
+            case BINARY ->
+                BinaryReader.findLastRowEnd(
+                        bytes,
+                        bytes.length,
+                        isFirstBuffer,
+                        selection.columnIndexes().size());
+        };
+    }
+
+    private CopyReader createReader(byte[] bytes, int length) {
+        return switch (options.format) {
+            case TEXT -> new TextReader(bytes, length, selection, timeZone, options);
+            case CSV -> new CsvReader(bytes, length, selection, timeZone, options);
+            case BINARY -> new BinaryReader(bytes, length, selection, timeZone);
+        };
+    }
+
+    private void parseBuffer(byte[] bytes, int length, boolean isFirstBuffer) {
+        consumeResult(createReader(bytes, length).readBuffer(isFirstBuffer));
+    }
+
+    private void consumeResult(CopyReader.Result result) {
+        if (hasEndMarker) {
+            throw addLineNumber(CopyReader.createTrailingDataError());
+        }
+        lineCount += result.lineCount();
+        if (result.error() != null) {
+            throw addLineNumber(result.error());
+        }
+        RowBatch rows = requireNonNull(result.rows());
+        rowConsumer.accept(rows);
+        rowCount += rows.getRowCount();
+        hasEndMarker = result.hasEndMarker();
+    }
+
+    private ArimadbException addLineNumber(ArimadbException cause) {
+        return new ArimadbException(
+                cause.getCode(), "COPY " + tableName + ", line " + (lineCount + 1) + ": " + cause.getMessage(), cause);
+    }
+}

@@ -1,0 +1,81 @@
+package io.arimadb.sql.session;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.type.TextValues;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A session's prepared statements or portals, within limits. A new unnamed object replaces the previous one. */
+public final class NamedObjects<T> {
+    private record Entry<T>(T value, int byteCount) {}
+
+    private final Map<String, Entry<T>> entries = new HashMap<>();
+    private final String kind;
+    private final ErrorCode duplicateCode;
+    private final ErrorCode undefinedCode;
+    private final Consumer<T> closer;
+    private long totalByteCount;
+
+    NamedObjects(String kind, ErrorCode duplicateCode, ErrorCode undefinedCode, Consumer<T> closer) {
+        this.kind = kind;
+        this.duplicateCode = duplicateCode;
+        this.undefinedCode = undefinedCode;
+        this.closer = closer;
+    }
+
+    public void put(String name, T value, int byteCount) {
+        if (name.isEmpty()) {
+            // Exempt from the limits, so that a session at a limit can still run DEALLOCATE or CLOSE.
+            remove(name);
+        } else if (entries.containsKey(name)) {
+            throw new ArimadbException(
+                    duplicateCode, kind + ' ' + TextValues.quoteForMessage(name) + " already exists");
+        } else {
+            SqlLimits.checkLimit(
+                    kind + " count of the session", entries.size() + 1L, SqlLimits.MAX_SESSION_OBJECT_COUNT);
+            SqlLimits.checkLimit(
+                    kind + " byte count of the session",
+                    totalByteCount + byteCount,
+                    SqlLimits.MAX_SESSION_OBJECT_BYTES);
+        }
+        entries.put(name, new Entry<>(value, byteCount));
+        totalByteCount += byteCount;
+    }
+
+    public T get(String name) {
+        Entry<T> entry = entries.get(name);
+        if (entry == null) {
+            throw new ArimadbException(
+                    undefinedCode, kind + ' ' + TextValues.quoteForMessage(name) + " does not exist");
+        }
+        return entry.value();
+    }
+
+    /** Closes the object if it exists. */
+    public void remove(String name) {
+        Entry<T> entry = entries.remove(name);
+        if (entry != null) {
+            totalByteCount -= entry.byteCount();
+            closer.accept(entry.value());
+        }
+    }
+
+    /** Closes the object {@code name}, which must exist, or all objects if {@code name} is null. */
+    void removeExistingOrAll(@Nullable String name) {
+        if (name == null) {
+            clear();
+        } else {
+            var _ = get(name);
+            remove(name);
+        }
+    }
+
+    void clear() {
+        List.copyOf(entries.keySet()).forEach(this::remove);
+    }
+}

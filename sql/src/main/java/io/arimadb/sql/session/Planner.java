@@ -1,0 +1,60 @@
+package io.arimadb.sql.session;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.command.CopyCommands;
+import io.arimadb.sql.command.DeleteCommand;
+import io.arimadb.sql.command.InsertCommands;
+import io.arimadb.sql.command.Plan;
+import io.arimadb.sql.command.Result;
+import io.arimadb.sql.command.TableCommands;
+import io.arimadb.sql.command.UserCommands;
+import io.arimadb.sql.protocol.ClientChannel;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** Chooses the command that runs each kind of statement. */
+record Planner(Backend backend, Session session, Settings settings, ClientChannel channel) {
+    Plan planStatement(Statement statement, List<PgType> declaredTypes) {
+        QueryEngine engine = backend.engine();
+        TableCommands tables = new TableCommands(engine, session);
+        InsertCommands inserts = new InsertCommands(engine, session);
+        CopyCommands copies = new CopyCommands(engine, session, channel);
+        return switch (statement) {
+            case Statement.Query query -> planQuery(query, declaredTypes);
+            case Statement.SessionStatement command ->
+                new SessionCommands(session, settings).planCommand(command, declaredTypes);
+            case Statement.CreateTable create -> Plan.ofCommand(() -> tables.createTable(create));
+            case Statement.CreateTableAs create -> tables.planCreateTableAs(create, declaredTypes);
+            case Statement.DropTables drop -> Plan.ofCommand(() -> tables.dropTables(drop));
+            case Statement.Truncate truncate -> Plan.ofCommand(() -> tables.truncateTables(truncate));
+            case Statement.InsertValues insert -> inserts.planInsertValues(insert, declaredTypes);
+            case Statement.InsertQuery insert -> inserts.planInsertQuery(insert, declaredTypes);
+            case Statement.Delete delete -> new DeleteCommand(engine, session).planDelete(delete, declaredTypes);
+            case Statement.CopyIn copy -> Plan.ofCommand(() -> copies.copyIn(copy));
+            case Statement.CopyTableOut copy -> Plan.ofCommand(() -> copies.copyTableOut(copy));
+            case Statement.CopyQueryOut copy -> Plan.ofCommand(() -> copies.copyQueryOut(copy));
+            case Statement.UserStatement change -> Plan.ofCommand(() -> changeUser(change));
+        };
+    }
+
+    private Plan planQuery(Statement.Query statement, List<PgType> declaredTypes) {
+        PreparedQuery query = backend.engine().prepare(statement.sql(), declaredTypes, session);
+        return new Plan(
+                query.getParameterTypes(),
+                query.getColumns(),
+                parameters -> new Result("SELECT", query.execute(parameters, session)));
+    }
+
+    private String changeUser(Statement.UserStatement statement) {
+        if (session.getStatus() != TransactionStatus.IDLE) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "CREATE, ALTER and DROP USER cannot run inside a transaction block; enable autocommit");
+        }
+        return new UserCommands(backend.catalog(), session).changeUser(statement);
+    }
+}

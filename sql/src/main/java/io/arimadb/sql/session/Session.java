@@ -1,0 +1,185 @@
+package io.arimadb.sql.session;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.command.Plan;
+import io.arimadb.sql.command.Result;
+import io.arimadb.sql.protocol.ClientChannel;
+import io.arimadb.sql.protocol.ConnectionException;
+import io.arimadb.sql.protocol.Severity;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.PgType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one authenticated connection, used by one thread. Transactions follow PostgreSQL:
+ *
+ * <pre>
+ * IDLE     -- end of a Query message, or Sync --> IDLE      commits the implicit transaction
+ * IDLE     -- error -->                           IDLE      aborts it
+ * IDLE     -- BEGIN -->                           IN_BLOCK  keeps its earlier statements
+ * IN_BLOCK -- error -->                           FAILED    aborts at once
+ * any      -- COMMIT or ROLLBACK -->              IDLE      also when the commit fails
+ * </pre>
+ */
+public final class Session implements QueryContext, AutoCloseable {
+    private static final String SUCCESS_SQL_STATE = "00000";
+
+    private final Backend backend;
+    private final ClientChannel channel;
+    private final String user;
+    private final Settings settings;
+    private final NamedObjects<PreparedStatement> preparedStatements = new NamedObjects<>(
+            "prepared statement",
+            ErrorCode.DUPLICATE_PREPARED_STATEMENT,
+            ErrorCode.UNDEFINED_PREPARED_STATEMENT,
+            _ -> {});
+    private final NamedObjects<Portal> portals =
+            new NamedObjects<>("portal", ErrorCode.DUPLICATE_CURSOR, ErrorCode.UNDEFINED_CURSOR, Portal::close);
+    private TransactionStatus status = TransactionStatus.IDLE;
+    private @Nullable Transaction transaction;
+
+    public Session(Backend backend, ClientChannel channel, String user, Settings settings) {
+        this.backend = backend;
+        this.channel = channel;
+        this.user = user;
+        this.settings = settings;
+    }
+
+    public NamedObjects<PreparedStatement> getPreparedStatements() {
+        return preparedStatements;
+    }
+
+    /** Returns the portals and cursors, which last until the end of the transaction. */
+    public NamedObjects<Portal> getPortals() {
+        return portals;
+    }
+
+    public TransactionStatus getStatus() {
+        return status;
+    }
+
+    public Plan planStatement(Statement statement, List<PgType> declaredTypes) {
+        checkNotFailed(statement);
+        return new Planner(backend, this, settings, channel).planStatement(statement, declaredTypes);
+    }
+
+    /** Runs or resumes {@code portal}; the result has at most {@code maxRowCount} rows. */
+    public Result executePortal(Portal portal, long maxRowCount) {
+        Blocking.checkInterrupted();
+        checkNotFailed(portal.getStatement());
+        if (backend.catalog().getLocalState().findUser(user).isEmpty()) {
+            throw new ConnectionException(new ArimadbException(
+                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" was dropped".formatted(user)));
+        }
+        if (portal.getStatement() instanceof Statement.WriteStatement && settings.isReadOnly()) {
+            throw new ArimadbException(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
+        }
+        return portal.fetchResult(maxRowCount);
+    }
+
+    private void checkNotFailed(Statement statement) {
+        if (status == TransactionStatus.FAILED
+                && !(statement instanceof Statement.EndTransaction)
+                && !statement.equals(Statement.NoOperation.EMPTY)) {
+            throw new ArimadbException(
+                    ErrorCode.IN_FAILED_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    void beginBlock() {
+        if (status == TransactionStatus.IN_BLOCK) {
+            sendReport(
+                    Severity.WARNING,
+                    ErrorCode.ACTIVE_SQL_TRANSACTION.getSqlState(),
+                    "there is already a transaction in progress");
+        }
+        status = TransactionStatus.IN_BLOCK;
+    }
+
+    /** Ends the transaction and returns whether it committed; a failed block can only roll back. */
+    boolean endBlock(boolean commit) {
+        if (status == TransactionStatus.IDLE) {
+            sendReport(
+                    Severity.WARNING,
+                    ErrorCode.NO_ACTIVE_SQL_TRANSACTION.getSqlState(),
+                    "there is no transaction in progress");
+        }
+        boolean shouldCommit = commit && status != TransactionStatus.FAILED;
+        status = TransactionStatus.IDLE;
+        endTransaction(shouldCommit);
+        return shouldCommit;
+    }
+
+    /** Commits unless the session is in a transaction block. */
+    public void commitImplicitTransaction() {
+        if (status == TransactionStatus.IDLE) {
+            endTransaction(true);
+        }
+    }
+
+    /** Discards the transaction. It must be called after every error, including that of a commit. */
+    public void failTransaction() {
+        if (status == TransactionStatus.IN_BLOCK) {
+            status = TransactionStatus.FAILED;
+        }
+        endTransaction(false);
+    }
+
+    private void endTransaction(boolean commit) {
+        portals.clear();
+        if (transaction != null && commit) {
+            transaction.commit();
+        } else if (transaction != null) {
+            transaction.abort();
+        }
+        transaction = null;
+        settings.endTransaction(commit);
+    }
+
+    @Override
+    public String getUser() {
+        return user;
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return settings.getTimeZone();
+    }
+
+    @Override
+    public Transaction getTransaction() {
+        if (transaction == null) {
+            transaction = backend.tables().begin(user);
+        }
+        return transaction;
+    }
+
+    @Override
+    public Map<String, String> getSettings() {
+        return settings.getValuesByName();
+    }
+
+    @Override
+    public void sendNotice(String message) {
+        sendReport(Severity.NOTICE, SUCCESS_SQL_STATE, message);
+    }
+
+    private void sendReport(Severity severity, String sqlState, String message) {
+        if (severity.compareTo(settings.getMinimumSeverity()) >= 0) {
+            channel.sendReport(severity, sqlState, message);
+        }
+    }
+
+    @Override
+    public void close() {
+        endTransaction(false);
+    }
+}

@@ -1,0 +1,24 @@
+package io.arimadb.sql.statement;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The WHERE clause of a DELETE. */
+public sealed interface Condition {
+    /** {@code columnName operator bound}, where the operator is one of {@code = < <= > >=}. */
+    record Comparison(String columnName, String operator, Expression bound) implements Condition {}
+
+    /** A conjunction. Without operands it is true. */
+    record And(List<Condition> operands) implements Condition {}
+
+    /** A disjunction. */
+    record Or(List<Condition> operands) implements Condition {}
+
+    default Stream<Comparison> streamComparisons() {
+        return switch (this) {
+            case Comparison comparison -> Stream.of(comparison);
+            case And and -> and.operands().stream().flatMap(Condition::streamComparisons);
+            case Or or -> or.operands().stream().flatMap(Condition::streamComparisons);
+        };
+    }
+}

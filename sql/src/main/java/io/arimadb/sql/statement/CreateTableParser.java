@@ -1,0 +1,170 @@
+package io.arimadb.sql.statement;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.token.Token;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Parses CREATE TABLE and CREATE TABLE AS. */
+final class CreateTableParser {
+    /** PostgreSQL's and Greenplum's options for physical storage, which never change a result. */
+    private static final ImmutableSet<String> IGNORED_OPTIONS = ImmutableSet.of(
+            "appendonly",
+            "appendoptimized",
+            "orientation",
+            "compresstype",
+            "compresslevel",
+            "blocksize",
+            "checksum",
+            "fillfactor");
+
+    private static final ImmutableMap<String, String> CONSTRAINTS_BY_FIRST_WORD = ImmutableMap.of(
+            "primary",
+            "PRIMARY KEY",
+            "unique",
+            "UNIQUE",
+            "check",
+            "CHECK",
+            "foreign",
+            "FOREIGN KEY",
+            "references",
+            "REFERENCES",
+            "default",
+            "DEFAULT",
+            "collate",
+            "COLLATE",
+            "like",
+            "LIKE");
+
+    private final TokenCursor cursor;
+    private final List<String> notices = new ArrayList<>();
+
+    CreateTableParser(TokenCursor cursor) {
+        this.cursor = cursor;
+    }
+
+    Statement parseCreateTable() {
+        boolean ifNotExists = cursor.acceptWords("if", "not", "exists");
+        String tableName = cursor.readTableName();
+        boolean hasColumnDefinitions = cursor.peekToken().isSymbol("(")
+                && !cursor.peekToken(2).isSymbol(",")
+                && !cursor.peekToken(2).isSymbol(")");
+        if (!hasColumnDefinitions) {
+            return parseCreateTableAs(tableName, ifNotExists);
+        }
+        List<Column> columns = cursor.readParenthesizedList(this::readColumn);
+        String timeColumnName = readTimeColumnOption();
+        skipDistribution();
+        if (cursor.acceptWords("partition", "by")) {
+            throw TokenCursor.createUnsupportedError("PARTITION BY", "remove it, since every table is indexed by time");
+        }
+        return new Statement.CreateTable(tableName, ifNotExists, TableSchema.of(columns, timeColumnName), notices);
+    }
+
+    private Statement parseCreateTableAs(String tableName, boolean ifNotExists) {
+        List<String> columnNames = cursor.readOptionalColumnNames();
+        String timeColumnName = readTimeColumnOption();
+        cursor.expectWords("as");
+        Statement.Query query = cursor.readQuery(this::isEndOfQuery);
+        boolean withData = cursor.acceptWords("with", "data") || !cursor.acceptWords("with", "no", "data");
+        skipDistribution();
+        return new Statement.CreateTableAs(tableName, ifNotExists, columnNames, timeColumnName, query, withData);
+    }
+
+    private boolean isEndOfQuery(Token token) {
+        Token second = cursor.peekToken(1);
+        if (token.isWord("distributed")) {
+            return second.isWord("by") || second.isWord("randomly") || second.isWord("replicated");
+        }
+        boolean isCommonTableExpression =
+                cursor.peekToken(2).isWord("as") || cursor.peekToken(2).isSymbol("(");
+        return token.isWord("with") && (second.isWord("no") || second.isWord("data")) && !isCommonTableExpression;
+    }
+
+    private Column readColumn() {
+        refuseConstraint();
+        String name = cursor.readIdentifier();
+        TypeName typeName = TypeName.readTypeName(cursor);
+        PgType type = PgType.findByName(typeName.name())
+                .orElseThrow(() -> TokenCursor.createUnsupportedError(
+                        "type \"%s\" of column \"%s\"".formatted(typeName.name(), name),
+                        "use an integer, floating-point, numeric, timestamp, date, boolean or text type"));
+        Column column = ColumnTypes.createColumn(name, type, readNotNull());
+        if (column.declaredNumeric() || typeName.hasModifiers()) {
+            notices.add("column \"%s\" is stored as %s%s"
+                    .formatted(
+                            name,
+                            column.type().getSqlName(),
+                            typeName.hasModifiers() ? "; its declared length or precision is not applied" : ""));
+        }
+        return column;
+    }
+
+    private boolean readNotNull() {
+        boolean notNull = false;
+        while (true) {
+            if (cursor.acceptWords("null") || cursor.acceptWords("default", "null")) {
+                continue;
+            }
+            if (cursor.acceptWords("generated")) {
+                throw TokenCursor.createUnsupportedError("GENERATED");
+            }
+            refuseConstraint();
+            if (!cursor.acceptWords("not", "null")) {
+                return notNull;
+            }
+            notNull = true;
+        }
+    }
+
+    private void refuseConstraint() {
+        if (cursor.acceptWords("constraint")) {
+            cursor.readToken();
+        }
+        String constraint = CONSTRAINTS_BY_FIRST_WORD.get(cursor.peekToken().value());
+        if (constraint != null && cursor.peekToken().kind() == Token.Kind.WORD) {
+            throw TokenCursor.createUnsupportedError(
+                    constraint + " in CREATE TABLE", "the only constraint is NOT NULL");
+        }
+    }
+
+    private @Nullable String readTimeColumnOption() {
+        if (!cursor.acceptWords("with")) {
+            return null;
+        }
+        String timeColumnName = null;
+        for (Map.Entry<String, String> option : cursor.readParenthesizedList(this::readOption)) {
+            if (option.getKey().equals("time_column")) {
+                timeColumnName = option.getValue();
+            } else if (!IGNORED_OPTIONS.contains(option.getKey())) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "unrecognized table option \"%s\"; expected time_column".formatted(option.getKey()));
+            }
+        }
+        return timeColumnName;
+    }
+
+    private Map.Entry<String, String> readOption() {
+        String name = cursor.readIdentifier();
+        cursor.expectSymbol("=");
+        return Map.entry(name, cursor.readOptionValue());
+    }
+
+    /** Greenplum's clause has no effect, since the cluster places blocks itself. */
+    private void skipDistribution() {
+        if (cursor.acceptWords("distributed") && !cursor.acceptAnyWord("randomly", "replicated")) {
+            cursor.expectWords("by");
+            cursor.checkSyntax(!cursor.readOptionalColumnNames().isEmpty());
+        }
+    }
+}

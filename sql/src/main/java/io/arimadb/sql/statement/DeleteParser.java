@@ -1,0 +1,135 @@
+package io.arimadb.sql.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.statement.Condition.Comparison;
+import io.arimadb.sql.token.Token;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Parses DELETE, whose condition compares a column with constant expressions. */
+final class DeleteParser {
+    private static final int MAX_NESTING_DEPTH = 100;
+    private static final ImmutableMap<String, String> COMMUTED_OPERATORS =
+            ImmutableMap.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
+    private static final ImmutableSet<String> TERMINATOR_WORDS =
+            ImmutableSet.of("and", "or", "between", "in", "returning");
+
+    private final TokenCursor cursor;
+    private final String qualifier;
+    private final ExpressionParser expressions = new ExpressionParser();
+
+    private DeleteParser(TokenCursor cursor, String qualifier) {
+        this.cursor = cursor;
+        this.qualifier = qualifier;
+    }
+
+    static Statement parseDelete(TokenCursor cursor) {
+        cursor.expectWords("from");
+        String tableName = cursor.readTableName();
+        boolean hasAlias = cursor.acceptWords("as")
+                || (cursor.peekToken().isIdentifier() && cursor.peekToken(1).isWord("where"));
+        DeleteParser parser = new DeleteParser(cursor, hasAlias ? cursor.readIdentifier() : tableName);
+        if (cursor.acceptWords("using")) {
+            throw TokenCursor.createUnsupportedError("DELETE ... USING");
+        }
+        Condition condition = cursor.acceptWords("where") ? parser.readDisjunction(0) : new Condition.And(List.of());
+        return new Statement.Delete(tableName, condition, parser.expressions.getComputedQuery());
+    }
+
+    private Condition readDisjunction(int depth) {
+        SqlLimits.checkLimit("nesting depth of the condition", depth, MAX_NESTING_DEPTH);
+        return new Condition.Or(readOperands(
+                "or", () -> new Condition.And(readOperands("and", () -> readPredicate(depth)))));
+    }
+
+    private List<Condition> readOperands(String operator, Supplier<Condition> operandReader) {
+        List<Condition> operands = new ArrayList<>();
+        do {
+            operands.add(operandReader.get());
+        } while (cursor.acceptWords(operator));
+        return operands;
+    }
+
+    private Condition readPredicate(int depth) {
+        if (cursor.acceptSymbol("(")) {
+            Condition condition = readDisjunction(depth + 1);
+            cursor.expectSymbol(")");
+            return condition;
+        }
+        if (isAtColumn()) {
+            return readColumnPredicate(readColumnName());
+        }
+        Expression bound = readBound();
+        String operator = requireNonNull(COMMUTED_OPERATORS.get(readOperator()));
+        if (!isAtColumn()) {
+            throw createConditionError();
+        }
+        return new Comparison(readColumnName(), operator, bound);
+    }
+
+    private Condition readColumnPredicate(String columnName) {
+        if (cursor.acceptWords("between")) {
+            Condition lower = new Comparison(columnName, ">=", readBound());
+            cursor.expectWords("and");
+            return new Condition.And(List.of(lower, new Comparison(columnName, "<=", readBound())));
+        }
+        if (cursor.acceptWords("in")) {
+            if (cursor.isAtQuery()) {
+                throw createConditionError();
+            }
+            return new Condition.Or(cursor.readParenthesizedList(() -> new Comparison(columnName, "=", readBound())));
+        }
+        return new Comparison(columnName, readOperator(), readBound());
+    }
+
+    private boolean isAtColumn() {
+        Token next = cursor.peekToken(cursor.peekToken(1).isSymbol(".") ? 3 : 1);
+        return cursor.peekToken().isIdentifier() && (isTerminator(next) || next.isSymbol(")") || next.isSymbol(""));
+    }
+
+    private String readColumnName() {
+        String name = cursor.readIdentifier();
+        if (!cursor.acceptSymbol(".")) {
+            return name;
+        }
+        if (!name.equals(qualifier)) {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + '"');
+        }
+        return cursor.readIdentifier();
+    }
+
+    private String readOperator() {
+        if (!isOperator(cursor.peekToken())) {
+            throw createConditionError();
+        }
+        return cursor.readToken().value();
+    }
+
+    private Expression readBound() {
+        return expressions.parseExpression(cursor.readUntil(DeleteParser::isTerminator));
+    }
+
+    private static boolean isOperator(Token token) {
+        return token.kind() == Token.Kind.SYMBOL && COMMUTED_OPERATORS.containsKey(token.value());
+    }
+
+    private static boolean isTerminator(Token token) {
+        return isOperator(token)
+                || token.isSymbol(",")
+                || (token.kind() == Token.Kind.WORD && TERMINATOR_WORDS.contains(token.value()));
+    }
+
+    private static ArimadbException createConditionError() {
+        return TokenCursor.createUnsupportedError(
+                "this DELETE condition",
+                "compare the time column with constants using =, <, <=, >, >=, BETWEEN, IN, AND and OR");
+    }
+}

@@ -1,0 +1,141 @@
+package io.arimadb.sql.statement;
+
+import com.google.common.base.Ascii;
+import io.arimadb.sql.statement.Statement.NoOperation;
+import io.arimadb.sql.statement.Statement.SetSetting;
+import io.arimadb.sql.token.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements that control transactions, settings and cursors. */
+final class SessionParser {
+    private SessionParser() {}
+
+    static Statement parseBegin(TokenCursor cursor) {
+        cursor.acceptAnyWord("work", "transaction");
+        return new Statement.Begin(readTransactionModes(cursor));
+    }
+
+    static Statement parseEndTransaction(TokenCursor cursor, boolean commit) {
+        cursor.acceptAnyWord("work", "transaction");
+        cursor.acceptWords("and", "no", "chain");
+        if (cursor.acceptWords("to")) {
+            throw TokenCursor.createUnsupportedError("ROLLBACK TO SAVEPOINT");
+        }
+        if (cursor.isAtAnyWord("and", "prepared")) {
+            throw TokenCursor.createUnsupportedError("a chained or prepared transaction");
+        }
+        return new Statement.EndTransaction(commit);
+    }
+
+    /** Returns whether the modes say READ ONLY, or null if they give no access mode. */
+    private static @Nullable Boolean readTransactionModes(TokenCursor cursor) {
+        Boolean readOnly = null;
+        while (!cursor.isAtEnd()) {
+            if (cursor.acceptWords("isolation", "level")) {
+                if (cursor.isAtAnyWord("serializable", "repeatable")) {
+                    throw TokenCursor.createUnsupportedError("an isolation level above READ COMMITTED");
+                }
+                cursor.checkSyntax(cursor.acceptWords("read") && cursor.acceptAnyWord("committed", "uncommitted"));
+            } else if (cursor.acceptWords("read")) {
+                readOnly = cursor.isAtAnyWord("only");
+                cursor.checkSyntax(cursor.acceptAnyWord("only", "write"));
+            } else {
+                cursor.acceptWords("not");
+                cursor.expectWords("deferrable");
+            }
+            cursor.acceptSymbol(",");
+        }
+        return readOnly;
+    }
+
+    static Statement parseSet(TokenCursor cursor) {
+        if (cursor.acceptWords("session", "characteristics", "as", "transaction")) {
+            return parseSetTransaction(cursor, "default_transaction_read_only");
+        }
+        boolean local = cursor.isAtAnyWord("local");
+        cursor.acceptAnyWord("local", "session");
+        if (cursor.acceptWords("transaction")) {
+            return parseSetTransaction(cursor, "transaction_read_only");
+        }
+        if (cursor.isAtAnyWord("role", "authorization")) {
+            throw TokenCursor.createUnsupportedError("changing the user of a session", "connect as that user");
+        }
+        boolean hasSpecialSyntax = cursor.isAtAnyWord("time", "names", "schema");
+        String name = readSettingName(cursor);
+        cursor.checkSyntax(cursor.acceptWords("to") || cursor.acceptSymbol("=") || hasSpecialSyntax);
+        boolean isDefault = cursor.acceptWords("default") || (hasSpecialSyntax && cursor.acceptWords("local"));
+        return new SetSetting(
+                name, isDefault ? null : String.join(", ", cursor.readList(cursor::readOptionValue)), local);
+    }
+
+    private static Statement parseSetTransaction(TokenCursor cursor, String settingName) {
+        Boolean readOnly = readTransactionModes(cursor);
+        return readOnly == null ? new NoOperation("SET") : new SetSetting(settingName, readOnly.toString(), false);
+    }
+
+    static Statement parseReset(TokenCursor cursor) {
+        return cursor.acceptWords("all")
+                ? new Statement.ResetAll()
+                : new SetSetting(readSettingName(cursor), null, false);
+    }
+
+    static Statement parseShow(TokenCursor cursor) {
+        return new Statement.Show(cursor.acceptWords("all") ? null : readSettingName(cursor));
+    }
+
+    private static String readSettingName(TokenCursor cursor) {
+        if (cursor.acceptWords("time", "zone")) {
+            return "timezone";
+        }
+        if (cursor.acceptWords("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        String name = cursor.readIdentifier();
+        return switch (name) {
+            case "names" -> "client_encoding";
+            case "schema" -> "search_path";
+            default -> cursor.acceptSymbol(".") ? name + '.' + cursor.readIdentifier() : name;
+        };
+    }
+
+    static Statement parseDiscard(TokenCursor cursor) {
+        cursor.checkSyntax(cursor.isAtAnyWord("all", "plans", "sequences", "temp", "temporary"));
+        return cursor.acceptWords("all")
+                ? new Statement.DiscardAll()
+                : new NoOperation("DISCARD " + Ascii.toUpperCase(cursor.readIdentifier()));
+    }
+
+    static Statement parseDeallocate(TokenCursor cursor) {
+        cursor.acceptWords("prepare");
+        return new Statement.Deallocate(readNameOrAll(cursor));
+    }
+
+    static @Nullable String readNameOrAll(TokenCursor cursor) {
+        return cursor.acceptWords("all") ? null : cursor.readIdentifier();
+    }
+
+    static Statement parseDeclare(TokenCursor cursor) {
+        String name = cursor.readIdentifier();
+        cursor.acceptWords("no", "scroll");
+        if (cursor.isAtAnyWord("binary", "scroll") || cursor.acceptWords("cursor", "with", "hold")) {
+            throw TokenCursor.createUnsupportedError("a BINARY, SCROLL or WITH HOLD cursor");
+        }
+        cursor.expectWords("cursor");
+        cursor.acceptWords("without", "hold");
+        cursor.expectWords("for");
+        return new Statement.DeclareCursor(name, cursor.readQuery(_ -> false));
+    }
+
+    static Statement parseFetch(TokenCursor cursor) {
+        cursor.acceptAnyWord("forward", "next");
+        if (cursor.isAtAnyWord("prior", "first", "last", "absolute", "relative", "backward")) {
+            throw TokenCursor.createUnsupportedError(
+                    "FETCH " + Ascii.toUpperCase(cursor.readIdentifier()), "cursors are forward-only");
+        }
+        long rowCount = cursor.peekToken().kind() == Token.Kind.NUMBER
+                ? cursor.readUnsignedInteger()
+                : cursor.acceptWords("all") ? Long.MAX_VALUE : 1;
+        cursor.acceptAnyWord("from", "in");
+        return new Statement.Fetch(cursor.readIdentifier(), rowCount);
+    }
+}

@@ -1,0 +1,120 @@
+package io.arimadb.sql.statement;
+
+import io.arimadb.sql.copy.CopyOptions;
+import io.arimadb.storage.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. An empty list of column names means all columns. */
+public sealed interface Statement {
+    /** A statement that reads or changes only the state of its session. */
+    sealed interface SessionStatement extends Statement {}
+
+    /** A statement that a read-only transaction refuses. */
+    sealed interface WriteStatement extends Statement {}
+
+    /** A statement that creates, changes or drops a user. */
+    sealed interface UserStatement extends WriteStatement {}
+
+    /** A statement whose values are {@link Expression}s. */
+    sealed interface ExpressionStatement extends WriteStatement {
+        String tableName();
+
+        /** Returns the SELECT with one column for each {@link Expression.Computed}, or null if there is none. */
+        @Nullable
+        String computedQuery();
+    }
+
+    /** SELECT, WITH, VALUES or TABLE, which the query engine parses. */
+    record Query(String sql) implements Statement {}
+
+    /** A statement that has no effect here, such as ANALYZE. */
+    record NoOperation(String commandTag) implements SessionStatement {
+        public static final NoOperation EMPTY = new NoOperation("");
+    }
+
+    /** BEGIN; a null {@code readOnly} keeps the session's default. */
+    record Begin(@Nullable Boolean readOnly) implements SessionStatement {}
+
+    /** COMMIT or ROLLBACK. */
+    record EndTransaction(boolean commit) implements SessionStatement {}
+
+    /** SET, or RESET if {@code value} is null. */
+    record SetSetting(String name, @Nullable String value, boolean local) implements SessionStatement {}
+
+    /** RESET ALL. */
+    record ResetAll() implements SessionStatement {}
+
+    /** DISCARD ALL. */
+    record DiscardAll() implements SessionStatement {}
+
+    /** SHOW; a null name means ALL. */
+    record Show(@Nullable String name) implements SessionStatement {}
+
+    /** DEALLOCATE; a null name means ALL. */
+    record Deallocate(@Nullable String name) implements SessionStatement {}
+
+    /** DECLARE of a forward-only cursor. */
+    record DeclareCursor(String name, Query query) implements SessionStatement {}
+
+    /** FETCH FORWARD. */
+    record Fetch(String cursorName, long rowCount) implements SessionStatement {}
+
+    /** CLOSE; a null name means ALL. */
+    record CloseCursor(@Nullable String name) implements SessionStatement {}
+
+    /** CREATE TABLE; {@code notices} tell where a stored type differs from the declared one. */
+    record CreateTable(String tableName, boolean ifNotExists, TableSchema schema, List<String> notices)
+            implements WriteStatement {}
+
+    /** CREATE TABLE AS. */
+    record CreateTableAs(
+            String tableName,
+            boolean ifNotExists,
+            List<String> columnNames,
+            @Nullable String timeColumnName,
+            Query query,
+            boolean withData)
+            implements WriteStatement {}
+
+    /** DROP TABLE. */
+    record DropTables(List<String> tableNames, boolean ifExists) implements WriteStatement {}
+
+    /** TRUNCATE. */
+    record Truncate(List<String> tableNames) implements WriteStatement {}
+
+    /** INSERT ... VALUES. All rows have the same length. */
+    record InsertValues(
+            String tableName,
+            List<String> columnNames,
+            List<List<Expression>> rows,
+            @Nullable String computedQuery) implements ExpressionStatement {}
+
+    /** INSERT ... SELECT. */
+    record InsertQuery(String tableName, List<String> columnNames, Query query) implements WriteStatement {}
+
+    /** DELETE. */
+    record Delete(
+            String tableName, Condition condition, @Nullable String computedQuery) implements ExpressionStatement {}
+
+    /** COPY FROM STDIN. */
+    record CopyIn(String tableName, List<String> columnNames, CopyOptions options) implements WriteStatement {}
+
+    /** COPY table TO STDOUT. */
+    record CopyTableOut(String tableName, List<String> columnNames, CopyOptions options) implements Statement {}
+
+    /** COPY (query) TO STDOUT. */
+    record CopyQueryOut(Query query, CopyOptions options) implements Statement {}
+
+    /** CREATE USER. */
+    record CreateUser(String name, String password, boolean administrator) implements UserStatement {}
+
+    /** ALTER USER; a null name means the current user, and a null attribute is unchanged. */
+    record AlterUser(
+            @Nullable String name,
+            @Nullable String password,
+            @Nullable Boolean administrator) implements UserStatement {}
+
+    /** DROP USER. */
+    record DropUser(String name, boolean ifExists) implements UserStatement {}
+}

@@ -1,0 +1,149 @@
+package io.arimadb.sql.statement;
+
+import com.google.common.base.Ascii;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.token.Token;
+import io.arimadb.sql.token.Tokenizer;
+import io.arimadb.sql.type.TextValues;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Parses SQL text into statements. A query is only delimited here. */
+public final class StatementParser {
+    static final String CORRECTION_HINT = "DELETE the time range and INSERT its new rows in one transaction";
+
+    private static final String[] UNSUPPORTED_COMMANDS = {
+        "call",
+        "checkpoint",
+        "cluster",
+        "comment",
+        "do",
+        "execute",
+        "explain",
+        "grant",
+        "import",
+        "listen",
+        "load",
+        "lock",
+        "merge",
+        "move",
+        "notify",
+        "prepare",
+        "reassign",
+        "refresh",
+        "reindex",
+        "release",
+        "revoke",
+        "savepoint",
+        "security",
+        "unlisten"
+    };
+
+    private StatementParser() {}
+
+    /** Parses statements separated by semicolons. Text without any gives one empty statement. */
+    public static List<Statement> parseStatements(String sql) {
+        TokenCursor script = new TokenCursor(sql, Tokenizer.tokenize(sql));
+        List<Statement> statements = new ArrayList<>();
+        while (!script.isAtEnd()) {
+            TokenCursor cursor = script.readUntil(token -> token.isSymbol(";"));
+            script.checkSyntax(script.acceptSymbol(";") || script.isAtEnd());
+            if (!cursor.isAtEnd()) {
+                statements.add(parseStatement(cursor));
+            }
+        }
+        return statements.isEmpty() ? List.of(Statement.NoOperation.EMPTY) : statements;
+    }
+
+    private static Statement parseStatement(TokenCursor cursor) {
+        if (cursor.isAtAnyWord(UNSUPPORTED_COMMANDS)) {
+            throw TokenCursor.createUnsupportedError(Ascii.toUpperCase(cursor.readIdentifier()));
+        }
+        Statement statement = cursor.isAtQuery() ? cursor.readQuery(_ -> false) : parseCommand(cursor);
+        if (cursor.acceptWords("returning")) {
+            throw TokenCursor.createUnsupportedError("RETURNING");
+        }
+        cursor.checkSyntax(cursor.isAtEnd());
+        return statement;
+    }
+
+    private static Statement parseCommand(TokenCursor cursor) {
+        String command = cursor.readValue(Token.Kind.WORD);
+        return switch (command) {
+            case "begin", "start" -> SessionParser.parseBegin(cursor);
+            case "commit", "end" -> SessionParser.parseEndTransaction(cursor, true);
+            case "rollback", "abort" -> SessionParser.parseEndTransaction(cursor, false);
+            case "set" -> SessionParser.parseSet(cursor);
+            case "reset" -> SessionParser.parseReset(cursor);
+            case "show" -> SessionParser.parseShow(cursor);
+            case "discard" -> SessionParser.parseDiscard(cursor);
+            case "deallocate" -> SessionParser.parseDeallocate(cursor);
+            case "declare" -> SessionParser.parseDeclare(cursor);
+            case "fetch" -> SessionParser.parseFetch(cursor);
+            case "close" -> new Statement.CloseCursor(SessionParser.readNameOrAll(cursor));
+            case "insert" -> InsertParser.parseInsert(cursor);
+            case "delete" -> DeleteParser.parseDelete(cursor);
+            case "copy" -> new CopyParser(cursor).parseCopy();
+            case "create" -> parseCreate(cursor);
+            case "alter" -> parseAlter(cursor);
+            case "drop" -> parseDrop(cursor);
+            case "truncate" -> parseTruncate(cursor);
+            case "analyze", "vacuum" -> parseMaintenance(cursor, command);
+            case "update" -> throw TokenCursor.createUnsupportedError("UPDATE", CORRECTION_HINT);
+            default ->
+                throw new ArimadbException(
+                        ErrorCode.SYNTAX_ERROR, "syntax error at or near " + TextValues.quoteForMessage(command));
+        };
+    }
+
+    private static Statement parseCreate(TokenCursor cursor) {
+        if (cursor.acceptWords("table") || cursor.acceptWords("unlogged", "table")) {
+            return new CreateTableParser(cursor).parseCreateTable();
+        }
+        expectUser(cursor, cursor.acceptWords("or", "replace") ? "CREATE OR REPLACE" : "CREATE");
+        return new UserParser(cursor).parseCreateUser();
+    }
+
+    private static Statement parseAlter(TokenCursor cursor) {
+        expectUser(cursor, "ALTER");
+        return new UserParser(cursor).parseAlterUser();
+    }
+
+    private static Statement parseDrop(TokenCursor cursor) {
+        boolean isTable = cursor.acceptWords("table");
+        if (!isTable) {
+            expectUser(cursor, "DROP");
+        }
+        boolean ifExists = cursor.acceptWords("if", "exists");
+        return isTable
+                ? new Statement.DropTables(readTableNames(cursor), ifExists)
+                : new Statement.DropUser(cursor.readIdentifier(), ifExists);
+    }
+
+    private static void expectUser(TokenCursor cursor, String command) {
+        if (!cursor.acceptAnyWord("user", "role")) {
+            throw TokenCursor.createUnsupportedError(command + ' ' + Ascii.toUpperCase(cursor.readIdentifier()));
+        }
+    }
+
+    private static Statement parseTruncate(TokenCursor cursor) {
+        cursor.acceptWords("table");
+        return new Statement.Truncate(readTableNames(cursor));
+    }
+
+    /** No object depends on a table, so CASCADE and RESTRICT are the same. */
+    private static List<String> readTableNames(TokenCursor cursor) {
+        List<String> tableNames = cursor.readList(cursor::readTableName);
+        cursor.acceptAnyWord("cascade", "restrict");
+        return tableNames.stream().distinct().toList();
+    }
+
+    /** Compaction is automatic and there are no planner statistics, but load scripts often end with these commands. */
+    private static Statement parseMaintenance(TokenCursor cursor, String command) {
+        while (!cursor.isAtEnd()) {
+            cursor.readToken();
+        }
+        return new Statement.NoOperation(Ascii.toUpperCase(command));
+    }
+}

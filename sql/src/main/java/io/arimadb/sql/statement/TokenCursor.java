@@ -1,0 +1,216 @@
+package io.arimadb.sql.statement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.token.Token;
+import io.arimadb.sql.token.Token.Kind;
+import io.arimadb.sql.type.TextValues;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A position in a list of tokens, with the primitives of a recursive-descent parser. */
+final class TokenCursor {
+    private static final Token END = new Token(Kind.SYMBOL, "", 0, 0);
+
+    private final String sql;
+    private final List<Token> tokens;
+    private int position;
+
+    TokenCursor(String sql, List<Token> tokens) {
+        this.sql = sql;
+        this.tokens = tokens;
+    }
+
+    static ArimadbException createUnsupportedError(String feature, String hint) {
+        return new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, feature + " is not supported; " + hint);
+    }
+
+    static ArimadbException createUnsupportedError(String feature) {
+        return new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+    }
+
+    boolean isAtEnd() {
+        return position == tokens.size();
+    }
+
+    Token peekToken() {
+        return peekToken(0);
+    }
+
+    /** Past the end, returns a token that matches no word and no symbol. */
+    Token peekToken(int offset) {
+        return position + offset < tokens.size() ? tokens.get(position + offset) : END;
+    }
+
+    @CanIgnoreReturnValue
+    Token readToken() {
+        checkSyntax(!isAtEnd());
+        return tokens.get(position++);
+    }
+
+    boolean isAtAnyWord(String... words) {
+        return peekToken().kind() == Kind.WORD
+                && Arrays.asList(words).contains(peekToken().value());
+    }
+
+    /** Consumes the whole sequence {@code words}, or nothing. */
+    @CanIgnoreReturnValue
+    boolean acceptWords(String... words) {
+        for (int index = 0; index < words.length; index++) {
+            if (!peekToken(index).isWord(words[index])) {
+                return false;
+            }
+        }
+        position += words.length;
+        return true;
+    }
+
+    @CanIgnoreReturnValue
+    boolean acceptAnyWord(String... words) {
+        return advanceIf(isAtAnyWord(words));
+    }
+
+    @CanIgnoreReturnValue
+    boolean acceptSymbol(String symbol) {
+        return advanceIf(peekToken().isSymbol(symbol));
+    }
+
+    private boolean advanceIf(boolean isMatch) {
+        position += isMatch ? 1 : 0;
+        return isMatch;
+    }
+
+    void expectWords(String... words) {
+        for (String word : words) {
+            checkSyntax(acceptWords(word));
+        }
+    }
+
+    void expectSymbol(String symbol) {
+        checkSyntax(acceptSymbol(symbol));
+    }
+
+    String readValue(Kind kind) {
+        checkSyntax(peekToken().kind() == kind);
+        return readToken().value();
+    }
+
+    long readUnsignedInteger() {
+        Long value =
+                peekToken().kind() == Kind.NUMBER ? Longs.tryParse(peekToken().value()) : null;
+        if (value == null) {
+            throw createSyntaxError();
+        }
+        position++;
+        return value;
+    }
+
+    /** Reads the value of an option: an identifier, a string or a signed number. */
+    String readOptionValue() {
+        if (peekToken().isSymbol("-") || peekToken().isSymbol("+")) {
+            return readToken().value() + readValue(Kind.NUMBER);
+        }
+        checkSyntax(peekToken().kind() != Kind.SYMBOL && peekToken().kind() != Kind.PARAMETER);
+        return readToken().value();
+    }
+
+    String readIdentifier() {
+        checkSyntax(peekToken().isIdentifier());
+        String name = readToken().value();
+        SqlLimits.checkLimit(
+                "length of identifier " + TextValues.quoteForMessage(name),
+                name.getBytes(UTF_8).length,
+                SqlLimits.MAX_IDENTIFIER_BYTES);
+        return name;
+    }
+
+    /** Reads a table name with the optional schema {@code public}. */
+    String readTableName() {
+        String name = readIdentifier();
+        if (!acceptSymbol(".")) {
+            return name;
+        }
+        if (!name.equals("public")) {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_SCHEMA,
+                    "schema \"%s\" cannot hold tables; all tables are in schema \"public\"".formatted(name));
+        }
+        return readIdentifier();
+    }
+
+    /** Reads one or more elements separated by commas. */
+    <T> List<T> readList(Supplier<T> elementReader) {
+        List<T> elements = new ArrayList<>();
+        do {
+            elements.add(elementReader.get());
+        } while (acceptSymbol(","));
+        return elements;
+    }
+
+    <T> List<T> readParenthesizedList(Supplier<T> elementReader) {
+        expectSymbol("(");
+        List<T> elements = readList(elementReader);
+        expectSymbol(")");
+        return elements;
+    }
+
+    List<String> readOptionalColumnNames() {
+        return peekToken().isSymbol("(") ? readParenthesizedList(this::readIdentifier) : List.of();
+    }
+
+    /** Consumes and returns the tokens before the first terminator outside brackets, or an unmatched closing bracket. */
+    TokenCursor readUntil(Predicate<Token> isTerminator) {
+        int firstIndex = position;
+        for (int depth = 0; !isAtEnd(); position++) {
+            Token token = peekToken();
+            boolean isClosing = token.isSymbol(")") || token.isSymbol("]");
+            if (depth == 0 && (isClosing || isTerminator.test(token))) {
+                break;
+            }
+            depth += isClosing ? -1 : token.isSymbol("(") || token.isSymbol("[") ? 1 : 0;
+        }
+        return new TokenCursor(sql, tokens.subList(firstIndex, position));
+    }
+
+    /** Returns whether a query starts here, possibly in parentheses. */
+    boolean isAtQuery() {
+        int offset = 0;
+        while (peekToken(offset).isSymbol("(")) {
+            offset++;
+        }
+        return Stream.of("select", "with", "values", "table").anyMatch(peekToken(offset)::isWord);
+    }
+
+    Statement.Query readQuery(Predicate<Token> isTerminator) {
+        checkSyntax(isAtQuery());
+        return new Statement.Query(readUntil(isTerminator).getSourceText());
+    }
+
+    /** Returns the text from the first token to the last, whatever the position. */
+    String getSourceText() {
+        checkSyntax(!tokens.isEmpty());
+        return sql.substring(tokens.getFirst().start(), tokens.getLast().end());
+    }
+
+    void checkSyntax(boolean isValid) {
+        if (!isValid) {
+            throw createSyntaxError();
+        }
+    }
+
+    ArimadbException createSyntaxError() {
+        String location = isAtEnd()
+                ? "end of input"
+                : "or near " + TextValues.quoteForMessage(peekToken().getText(sql));
+        return new ArimadbException(ErrorCode.SYNTAX_ERROR, "syntax error at " + location);
+    }
+}
