@@ -1,0 +1,107 @@
+package io.arimadb.storage.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
+
+import com.google.common.primitives.ImmutableLongArray;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.storage.codec.PageCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds one block file from rows in key order, holding only their encoded form. The same rows give the same bytes. */
+public final class BlockEncoder {
+    public static final int MAX_ROW_COUNT = 1 << 20;
+    /** The {@link RowBatch#getByteSize()} at which a writer should end a block. */
+    public static final int TARGET_BYTE_SIZE = 32 << 20;
+    /** A block is sent between nodes as one message. */
+    public static final int MAX_FILE_SIZE = 63 << 20;
+
+    private final BlockId id;
+    private final List<ColumnType> columnTypes;
+    private final int keyColumnIndex;
+    private final List<List<PageGroup>> pageGroupsByColumn = new ArrayList<>();
+    private final ImmutableLongArray.Builder pageFirstKeys = ImmutableLongArray.builder();
+    private final PageCodec pageCodec = new PageCodec();
+    private final ByteWriter buffer = new ByteWriter();
+    private int rowCount;
+    private long lastKey;
+
+    public BlockEncoder(BlockId id, List<ColumnType> columnTypes, int keyColumnIndex) {
+        this.id = id;
+        this.columnTypes = List.copyOf(columnTypes);
+        this.keyColumnIndex = keyColumnIndex;
+        columnTypes.forEach(_ -> pageGroupsByColumn.add(new ArrayList<>()));
+    }
+
+    /** Sorts and encodes 1 to {@link #MAX_ROW_COUNT} rows. Rows with equal keys keep their order. */
+    public static EncodedBlock encode(BlockId id, RowBatch rows, int keyColumnIndex) {
+        BlockEncoder encoder = new BlockEncoder(id, rows.getColumnTypes(), keyColumnIndex);
+        encoder.appendSortedRows(rows.sortByKey(keyColumnIndex));
+        return encoder.finish();
+    }
+
+    /** Appends the next rows in key order. Every batch but the last has a multiple of {@link PageCodec#PAGE_ROW_COUNT} rows. */
+    public void appendSortedRows(RowBatch rows) {
+        int count = rows.getRowCount();
+        checkState(rowCount % PAGE_ROW_COUNT == 0, "block %s already has a partial page", id);
+        checkArgument(count <= MAX_ROW_COUNT - rowCount, "block %s would exceed %s rows", id, MAX_ROW_COUNT);
+        checkArgument(rows.getColumn(keyColumnIndex).getNulls(0, count).isEmpty(), "block %s has a NULL key", id);
+        for (int offset = 0; offset < count; offset += PAGE_ROW_COUNT) {
+            pageFirstKeys.add(rows.getLong(keyColumnIndex, offset));
+            lastKey = rows.getLong(keyColumnIndex, Math.min(offset + PAGE_ROW_COUNT, count) - 1);
+        }
+        for (int columnIndex = 0; columnIndex < columnTypes.size(); columnIndex++) {
+            pageGroupsByColumn.get(columnIndex).add(encodePages(rows.getColumn(columnIndex)));
+        }
+        rowCount += count;
+    }
+
+    public EncodedBlock finish() {
+        checkState(rowCount > 0, "block %s has no rows", id);
+        List<PageGroup> groups = pageGroupsByColumn.stream().flatMap(List::stream).toList();
+        int[] pageOffsets = IntStream.concat(IntStream.of(0), groups.stream().flatMapToInt(group -> Arrays.stream(group.pageSizes())))
+                .toArray();
+        for (int index = 1; index < pageOffsets.length; index++) {
+            pageOffsets[index] += pageOffsets[index - 1];
+        }
+        BlockHeader header = new BlockHeader(id, columnTypes, keyColumnIndex, rowCount, lastKey, pageFirstKeys.build().toArray(), pageOffsets);
+        byte[] headerBytes = header.encode();
+        int fileSize = headerBytes.length + header.getPagesByteCount();
+        if (fileSize > MAX_FILE_SIZE) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a block of %d rows needs %d bytes; the limit is %d".formatted(rowCount, fileSize, MAX_FILE_SIZE));
+        }
+        byte[] file = new byte[fileSize];
+        ByteBuffer output = ByteBuffer.wrap(file).put(headerBytes);
+        groups.forEach(group -> output.put(group.bytes()));
+        return new EncodedBlock(id, rowCount, header.getKeyRange(), file);
+    }
+
+    private PageGroup encodePages(ColumnVector column) {
+        buffer.clear();
+        int[] pageSizes = new int[Math.ceilDiv(column.size(), PAGE_ROW_COUNT)];
+        for (int pageIndex = 0; pageIndex < pageSizes.length; pageIndex++) {
+            int pageOffset = buffer.size();
+            int firstRow = pageIndex * PAGE_ROW_COUNT;
+            pageCodec.encode(column, firstRow, Math.min(PAGE_ROW_COUNT, column.size() - firstRow), buffer);
+            Checksums.append(buffer, pageOffset);
+            pageSizes[pageIndex] = buffer.size() - pageOffset;
+        }
+        return new PageGroup(buffer.toByteArray(), pageSizes);
+    }
+
+    /** Consecutive encoded pages of one column. */
+    private record PageGroup(byte[] bytes, int[] pageSizes) {}
+}

@@ -1,0 +1,148 @@
+package io.arimadb.storage.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
+
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeyValueBuffer;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.PageCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the rows of any block, touching only the pages that hold them. A row is <i>visible</i> if its key is in
+ * {@code range} and not in {@code deletedKeys}. An instance holds scratch memory, so use one for a whole task; it is not
+ * thread-safe.
+ */
+public final class BlockReader {
+    /** Enough for the searches for both ends of a short range and its read to decode each key page once. */
+    private static final int CACHED_KEY_PAGE_COUNT = 8;
+
+    private final PageCodec pageCodec = new PageCodec();
+    private final KeyPage[] keyPages = Stream.generate(KeyPage::new).limit(CACHED_KEY_PAGE_COUNT).toArray(KeyPage[]::new);
+    private final double[] pageValues = new double[PAGE_ROW_COUNT];
+    private byte[] pageBytes = {};
+
+    /** Returns the number of visible rows. Calls for many ranges of one block are cheapest in ascending order. */
+    public int countRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
+        return RowRange.countRows(findVisibleRows(block, range, deletedKeys));
+    }
+
+    /** Returns the positions of the visible rows, in key order. */
+    public List<RowRange> findVisibleRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
+        List<RowRange> rowRanges = new ArrayList<>(1);
+        for (KeyRange part : deletedKeys.subtractFrom(range)) {
+            int startRow = countRowsBelow(block, part.firstKey());
+            int endRow = part.lastKey() == Long.MAX_VALUE ? block.getRowCount() : countRowsBelow(block, part.lastKey() + 1);
+            if (startRow < endRow) {
+                rowRanges.add(new RowRange(startRow, endRow));
+            }
+        }
+        return rowRanges;
+    }
+
+    /** Appends the visible rows' keys to {@code output}, in key order. The appended values are unspecified. */
+    public void readKeys(Block block, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
+        forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> appendKeys(block, pageIndex, offset, count, output));
+    }
+
+    /** Appends the visible rows' keys and their values in a numeric column to {@code output}, in key order. */
+    public void readPairs(Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
+        ColumnType type = block.getColumnTypes().get(valueColumnIndex);
+        checkArgument(type.isNumeric(), "column %s has the non-numeric type %s", valueColumnIndex, type);
+        forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
+            pageCodec.decodeNumbers(loadPage(block, valueColumnIndex, pageIndex), type, block.getPageRowCount(pageIndex), pageValues);
+            appendKeys(block, pageIndex, offset, count, output);
+            System.arraycopy(pageValues, offset, output.getValues(), output.size() - count, count);
+        });
+    }
+
+    /** Returns the columns at {@code columnIndexes} of the rows in {@code rowRanges}. */
+    public RowBatch readRows(Block block, List<Integer> columnIndexes, List<RowRange> rowRanges) {
+        return new RowBatch(
+                columnIndexes.stream().map(columnIndex -> readColumn(block, columnIndex, rowRanges)).toList(),
+                RowRange.countRows(rowRanges));
+    }
+
+    private ColumnVector readColumn(Block block, int columnIndex, List<RowRange> rowRanges) {
+        ColumnVector column = new ColumnVector(block.getColumnTypes().get(columnIndex));
+        ColumnVector page = new ColumnVector(column.getType());
+        forEachPage(rowRanges, (pageIndex, offset, count) -> {
+            page.clear();
+            pageCodec.decode(loadPage(block, columnIndex, pageIndex), block.getPageRowCount(pageIndex), page);
+            column.appendRange(page, offset, count);
+        });
+        return column;
+    }
+
+    private void appendKeys(Block block, int pageIndex, int offset, int count, KeyValueBuffer output) {
+        long[] keys = getPageKeys(block, pageIndex);
+        output.resize(output.size() + count);
+        System.arraycopy(keys, offset, output.getKeys(), output.size() - count, count);
+    }
+
+    private int countRowsBelow(Block block, long key) {
+        if (key > block.getKeyRange().lastKey()) {
+            return block.getRowCount();
+        }
+        long[] pageFirstKeys = block.getPageFirstKeys();
+        int pageIndex = countKeysBelow(pageFirstKeys, pageFirstKeys.length, key) - 1;
+        if (pageIndex < 0) {
+            return 0;
+        }
+        return pageIndex * PAGE_ROW_COUNT + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
+    }
+
+    private static int countKeysBelow(long[] sortedKeys, int count, long key) {
+        int base = 0;
+        for (int length = count; length > 1; length -= length / 2) {
+            base = sortedKeys[base + length / 2] < key ? base + length / 2 : base;
+        }
+        return sortedKeys[base] < key ? base + 1 : base;
+    }
+
+    private long[] getPageKeys(Block block, int pageIndex) {
+        KeyPage page = keyPages[pageIndex % CACHED_KEY_PAGE_COUNT];
+        if (!block.equals(page.block) || page.pageIndex != pageIndex) {
+            page.block = null;
+            pageCodec.decodeKeys(loadPage(block, block.getKeyColumnIndex(), pageIndex), block.getPageRowCount(pageIndex), page.keys);
+            page.block = block;
+            page.pageIndex = pageIndex;
+        }
+        return page.keys;
+    }
+
+    private ByteReader loadPage(Block block, int columnIndex, int pageIndex) {
+        pageBytes = block.ensurePageCapacity(columnIndex, pageIndex, pageBytes);
+        return block.loadPage(columnIndex, pageIndex, pageBytes);
+    }
+
+    private static void forEachPage(List<RowRange> rowRanges, PageConsumer consumer) {
+        for (RowRange range : rowRanges) {
+            for (int row = range.startRow(); row < range.endRow(); ) {
+                int offset = row % PAGE_ROW_COUNT;
+                int count = Math.min(PAGE_ROW_COUNT - offset, range.endRow() - row);
+                consumer.accept(row / PAGE_ROW_COUNT, offset, count);
+                row += count;
+            }
+        }
+    }
+
+    private interface PageConsumer {
+        /** Processes {@code count} rows from {@code offset} within a page. */
+        void accept(int pageIndex, int offset, int count);
+    }
+
+    private static final class KeyPage {
+        final long[] keys = new long[PAGE_ROW_COUNT];
+        @Nullable Block block;
+        int pageIndex;
+    }
+}

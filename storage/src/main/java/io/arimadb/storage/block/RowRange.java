@@ -1,0 +1,27 @@
+package io.arimadb.storage.block;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows of a block from {@code startRow}, inclusive, to {@code endRow}, exclusive. */
+public record RowRange(int startRow, int endRow) {
+    public static int countRows(List<RowRange> ranges) {
+        return ranges.stream().mapToInt(range -> range.endRow - range.startRow).sum();
+    }
+
+    /** Returns at most {@code count} rows from {@code offset} of the concatenation of {@code ranges}. */
+    public static List<RowRange> sliceRows(List<RowRange> ranges, int offset, int count) {
+        List<RowRange> slices = new ArrayList<>();
+        int precedingCount = 0;
+        for (RowRange range : ranges) {
+            int length = range.endRow - range.startRow;
+            int start = Math.clamp((long) offset - precedingCount, 0, length);
+            int end = Math.clamp((long) offset + count - precedingCount, 0, length);
+            if (start < end) {
+                slices.add(new RowRange(range.startRow + start, range.startRow + end));
+            }
+            precedingCount += length;
+        }
+        return slices;
+    }
+}

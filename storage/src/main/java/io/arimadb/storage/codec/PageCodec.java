@@ -1,0 +1,126 @@
+package io.arimadb.storage.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyValueBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Encodes a page: at most {@link #PAGE_ROW_COUNT} values of one column. A page is a length-prefixed null bitmap, then a
+ * {@link DoubleCodec} frame for a floating-point column, or a {@link LongCodec} frame for any other. For text, that frame
+ * holds indexes into a dictionary that follows it: a varint count and length-prefixed UTF-8 strings.
+ *
+ * <p>An instance reuses its scratch memory and is not thread-safe.
+ */
+public final class PageCodec {
+    public static final int PAGE_ROW_COUNT = LongCodec.FRAME_SIZE;
+
+    private final LongCodec longCodec = new LongCodec();
+    private final DoubleCodec doubleCodec = new DoubleCodec();
+    private final long[] longs = new long[PAGE_ROW_COUNT];
+    private final double[] doubles = new double[PAGE_ROW_COUNT];
+    private final BitSet emptyBitmap = new BitSet();
+
+    public void encode(ColumnVector column, int offset, int count, ByteWriter output) {
+        BitSet nulls = column.getNulls(offset, count);
+        writeLengthPrefixed(nulls.toByteArray(), output);
+        if (column.getType() == ColumnType.TEXT) {
+            encodeTexts(column, offset, count, output);
+            return;
+        }
+        System.arraycopy(column.getLongs(), offset, longs, 0, count);
+        // A NULL repeats a neighbour, so that it widens no range.
+        int firstValidIndex = Math.min(nulls.nextClearBit(0), count - 1);
+        for (int index = nulls.nextSetBit(0); index >= 0; index = nulls.nextSetBit(index + 1)) {
+            longs[index] = longs[Math.max(index - 1, firstValidIndex)];
+        }
+        if (column.getType().isFloatingPoint()) {
+            for (int index = 0; index < count; index++) {
+                doubles[index] = Double.longBitsToDouble(longs[index]);
+            }
+            doubleCodec.encode(doubles, 0, count, output);
+        } else {
+            longCodec.encode(longs, 0, count, output);
+        }
+    }
+
+    /** Appends a page of {@code count} values to {@code column}. */
+    public void decode(ByteReader input, int count, ColumnVector column) {
+        BitSet nulls = readNulls(input, count);
+        if (column.getType().isFloatingPoint()) {
+            doubleCodec.decode(input, doubles, 0, count);
+            for (int index = 0; index < count; index++) {
+                longs[index] = Double.doubleToRawLongBits(doubles[index]);
+            }
+        } else {
+            longCodec.decode(input, longs, 0, count);
+        }
+        String[] dictionary = column.getType() == ColumnType.TEXT ? readDictionary(input, count) : null;
+        if (nulls.isEmpty() && dictionary == null) {
+            column.appendLongs(longs, 0, count);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            if (nulls.get(index)) {
+                column.appendNull();
+            } else if (dictionary == null) {
+                column.appendLong(longs[index]);
+            } else {
+                column.appendText(dictionary[ByteReader.checkBounds("dictionary index", longs[index], 0, dictionary.length - 1)]);
+            }
+        }
+    }
+
+    /** Decodes a page of a key column into the start of {@code keys}. */
+    public void decodeKeys(ByteReader input, int count, long[] keys) {
+        input.readBoundedVarint("null bitmap length of a key page", 0);
+        longCodec.decode(input, keys, 0, count);
+    }
+
+    /** Decodes a page of a numeric column into the start of {@code values}, with {@link KeyValueBuffer#NULL_VALUE}. */
+    public void decodeNumbers(ByteReader input, ColumnType type, int count, double[] values) {
+        BitSet nulls = readNulls(input, count);
+        if (type.isFloatingPoint()) {
+            doubleCodec.decode(input, values, 0, count);
+        } else {
+            longCodec.decode(input, longs, 0, count);
+            for (int index = 0; index < count; index++) {
+                values[index] = (double) longs[index];
+            }
+        }
+        for (int index = nulls.nextSetBit(0); index >= 0; index = nulls.nextSetBit(index + 1)) {
+            values[index] = KeyValueBuffer.NULL_VALUE;
+        }
+    }
+
+    private void encodeTexts(ColumnVector column, int offset, int count, ByteWriter output) {
+        Map<String, Integer> dictionary = new LinkedHashMap<>();
+        for (int index = 0; index < count; index++) {
+            longs[index] = dictionary.computeIfAbsent(column.getText(offset + index), _ -> dictionary.size());
+        }
+        longCodec.encode(longs, 0, count, output);
+        output.writeVarint(dictionary.size());
+        dictionary.keySet().forEach(text -> writeLengthPrefixed(text.getBytes(UTF_8), output));
+    }
+
+    private static String[] readDictionary(ByteReader input, int maxSize) {
+        String[] dictionary = new String[input.readBoundedVarint("dictionary size", maxSize)];
+        Arrays.setAll(dictionary, _ -> new String(input.readBytes(input.readBoundedVarint("text length", Integer.MAX_VALUE)), UTF_8));
+        return dictionary;
+    }
+
+    private BitSet readNulls(ByteReader input, int count) {
+        int byteCount = input.readBoundedVarint("null bitmap length", Math.ceilDiv(count, Byte.SIZE));
+        return byteCount == 0 ? emptyBitmap : BitSet.valueOf(input.readBytes(byteCount));
+    }
+
+    private static void writeLengthPrefixed(byte[] bytes, ByteWriter output) {
+        output.writeVarint(bytes.length);
+        output.writeBytes(bytes);
+    }
+}
