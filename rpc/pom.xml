@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>io.arimadb</groupId>
-      <artifactId>arimadb-common</artifactId>
+      <artifactId>arimadb-storage</artifactId>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>

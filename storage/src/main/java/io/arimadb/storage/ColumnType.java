@@ -21,7 +21,9 @@ public enum ColumnType {
     TIMESTAMPTZ(7, "timestamp with time zone"),
     DATE(8, "date"),
     BOOLEAN(9, "boolean"),
-    TEXT(10, "text");
+    TEXT(10, "text"),
+    DOUBLE_ARRAY(11, "double precision[]"),
+    INTEGER_ARRAY(12, "integer[]");
 
     private final int code;
     private final String sqlName;
@@ -61,6 +63,11 @@ public enum ColumnType {
     /** Returns whether a model can be fitted to a column of this type. */
     public boolean isNumeric() {
         return isInteger() || isFloatingPoint();
+    }
+
+    /** Returns whether values are strings. An array is stored in PostgreSQL's text form, such as <code>{1,2}</code>. */
+    public boolean isStoredAsText() {
+        return this == TEXT || this == DOUBLE_ARRAY || this == INTEGER_ARRAY;
     }
 
     public boolean isTemporal() {

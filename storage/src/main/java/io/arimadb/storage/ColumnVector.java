@@ -60,7 +60,7 @@ public final class ColumnVector {
 
     public void appendNull() {
         nulls.set(size);
-        if (type == ColumnType.TEXT) {
+        if (type.isStoredAsText()) {
             appendText("");
         } else {
             appendLong(0);
@@ -93,7 +93,7 @@ public final class ColumnVector {
     /** Appends {@code count} rows of {@code source}, which has the same type, from {@code offset}. */
     public void appendRange(ColumnVector source, int offset, int count) {
         int firstIndex = size;
-        if (type == ColumnType.TEXT) {
+        if (type.isStoredAsText()) {
             Arrays.stream(source.texts, offset, offset + count).forEach(this::appendText);
         } else {
             appendLongs(source.longs, offset, count);
@@ -106,11 +106,11 @@ public final class ColumnVector {
     /** Returns a new vector of the rows at {@code indexes}. */
     public ColumnVector selectRows(int[] indexes) {
         ColumnVector result = new ColumnVector(type);
-        result.reserveLongs(type == ColumnType.TEXT ? 0 : indexes.length);
+        result.reserveLongs(type.isStoredAsText() ? 0 : indexes.length);
         for (int index : indexes) {
             if (nulls.get(index)) {
                 result.appendNull();
-            } else if (type == ColumnType.TEXT) {
+            } else if (type.isStoredAsText()) {
                 result.appendText(texts[index]);
             } else {
                 result.appendLong(longs[index]);

@@ -76,7 +76,7 @@ public final class RowBatch {
         return switch (columns[columnIndex].getType()) {
             case REAL, DOUBLE_PRECISION -> getDouble(columnIndex, rowIndex);
             case BOOLEAN -> getBoolean(columnIndex, rowIndex);
-            case TEXT -> getText(columnIndex, rowIndex);
+            case TEXT, DOUBLE_ARRAY, INTEGER_ARRAY -> getText(columnIndex, rowIndex);
             default -> getLong(columnIndex, rowIndex);
         };
     }

@@ -68,7 +68,8 @@ public final class SeriesGenerator {
         if (count > 0 && !Double.isFinite(values[count - 1])) {
             throw new ArimadbException(
                     ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "the generated series overflows within %d rows; check that ar = %s is stationary".formatted(nextRow, spec.ar()));
+                    "the generated series overflows within %d rows; check that ar = %s is stationary"
+                            .formatted(nextRow, spec.ar()));
         }
     }
 

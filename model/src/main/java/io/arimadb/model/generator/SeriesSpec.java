@@ -13,7 +13,15 @@ import java.util.List;
  * @param loadShaped whether to add daily and weekly cycles and level shifts, and round the values to 3 decimals
  */
 public record SeriesSpec(
-        long rowCount, List<Double> ar, int d, List<Double> ma, double mean, double noiseScale, long seed, boolean shuffle, boolean loadShaped) {
+        long rowCount,
+        List<Double> ar,
+        int d,
+        List<Double> ma,
+        double mean,
+        double noiseScale,
+        long seed,
+        boolean shuffle,
+        boolean loadShaped) {
     public static final long MAX_ROW_COUNT = 100_000_000_000L;
 
     private static final int MAX_COEFFICIENT_COUNT = 64;
@@ -27,7 +35,8 @@ public record SeriesSpec(
         checkParameter(rowCount >= 1 && rowCount <= MAX_ROW_COUNT, "row_count", "from 1 to " + MAX_ROW_COUNT, rowCount);
         checkParameter(d >= 0 && d <= MAX_DIFFERENCE_COUNT, "d", "from 0 to " + MAX_DIFFERENCE_COUNT, d);
         checkParameter(Double.isFinite(mean), "mean", "finite", mean);
-        checkParameter(Double.isFinite(noiseScale) && noiseScale >= 0, "noise_scale", "finite and not negative", noiseScale);
+        checkParameter(
+                Double.isFinite(noiseScale) && noiseScale >= 0, "noise_scale", "finite and not negative", noiseScale);
         checkCoefficients("ar", ar);
         checkCoefficients("ma", ma);
     }
@@ -43,7 +52,8 @@ public record SeriesSpec(
         RandomSequence hashes = new RandomSequence(seed, RandomSequence.SHUFFLE_STREAM);
         for (int index = 0; index < count; index++) {
             long row = firstRow + index;
-            blockIndexes[index] = (int) (shuffle ? ((hashes.getLong(row) >>> 32) * blockCount) >>> 32 : row / MEAN_BLOCK_ROW_COUNT);
+            blockIndexes[index] =
+                    (int) (shuffle ? ((hashes.getLong(row) >>> 32) * blockCount) >>> 32 : row / MEAN_BLOCK_ROW_COUNT);
         }
     }
 
@@ -53,13 +63,18 @@ public record SeriesSpec(
     }
 
     private static void checkCoefficients(String name, List<Double> coefficients) {
-        checkParameter(coefficients.size() <= MAX_COEFFICIENT_COUNT, "the length of " + name, "at most " + MAX_COEFFICIENT_COUNT, coefficients.size());
+        checkParameter(
+                coefficients.size() <= MAX_COEFFICIENT_COUNT,
+                "the length of " + name,
+                "at most " + MAX_COEFFICIENT_COUNT,
+                coefficients.size());
         checkParameter(coefficients.stream().allMatch(Double::isFinite), name, "finite", coefficients);
     }
 
     private static void checkParameter(boolean isValid, String name, String requirement, Object value) {
         if (!isValid) {
-            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "%s must be %s, got %s".formatted(name, requirement, value));
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "%s must be %s, got %s".formatted(name, requirement, value));
         }
     }
 }

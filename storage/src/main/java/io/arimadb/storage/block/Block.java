@@ -11,6 +11,7 @@ import io.arimadb.storage.CorruptDataException;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.codec.ByteReader;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -125,11 +126,15 @@ public final class Block {
             MemorySegment.copy(file, JAVA_BYTE, offset, target, 0, count);
         } catch (IllegalStateException e) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "block " + getId() + " was closed during a read", e);
+        } finally {
+            // The owner may unmap the file as soon as this object is unreachable.
+            Reference.reachabilityFence(this);
         }
     }
 
     private CorruptDataException reportCorruption(int offset, Throwable cause) {
-        var exception = new CorruptDataException("block %s is corrupt at offset %d: %s".formatted(getId(), offset, cause.getMessage()), cause);
+        var exception = new CorruptDataException(
+                "block %s is corrupt at offset %d: %s".formatted(getId(), offset, cause.getMessage()), cause);
         corruptionListener.accept(exception);
         return exception;
     }

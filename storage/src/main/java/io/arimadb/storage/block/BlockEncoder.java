@@ -69,13 +69,22 @@ public final class BlockEncoder {
 
     public EncodedBlock finish() {
         checkState(rowCount > 0, "block %s has no rows", id);
-        List<PageGroup> groups = pageGroupsByColumn.stream().flatMap(List::stream).toList();
-        int[] pageOffsets = IntStream.concat(IntStream.of(0), groups.stream().flatMapToInt(group -> Arrays.stream(group.pageSizes())))
+        List<PageGroup> groups =
+                pageGroupsByColumn.stream().flatMap(List::stream).toList();
+        int[] pageOffsets = IntStream.concat(
+                        IntStream.of(0), groups.stream().flatMapToInt(group -> Arrays.stream(group.pageSizes())))
                 .toArray();
         for (int index = 1; index < pageOffsets.length; index++) {
             pageOffsets[index] += pageOffsets[index - 1];
         }
-        BlockHeader header = new BlockHeader(id, columnTypes, keyColumnIndex, rowCount, lastKey, pageFirstKeys.build().toArray(), pageOffsets);
+        BlockHeader header = new BlockHeader(
+                id,
+                columnTypes,
+                keyColumnIndex,
+                rowCount,
+                lastKey,
+                pageFirstKeys.build().toArray(),
+                pageOffsets);
         byte[] headerBytes = header.encode();
         int fileSize = headerBytes.length + header.getPagesByteCount();
         if (fileSize > MAX_FILE_SIZE) {

@@ -111,11 +111,13 @@ record BlockHeader(
         long[] endOffsets = new long[checkBounds("page count", pageCount, 1, pagesByteCount / Checksums.BYTES)];
         new LongCodec().decode(input, endOffsets, 0, pageCount);
         if (endOffsets[pageCount - 1] != pagesByteCount) {
-            throw new CorruptDataException("the pages have %d bytes, expected %d".formatted(pagesByteCount, endOffsets[pageCount - 1]));
+            throw new CorruptDataException(
+                    "the pages have %d bytes, expected %d".formatted(pagesByteCount, endOffsets[pageCount - 1]));
         }
         int[] offsets = new int[pageCount + 1];
         for (int index = 0; index < pageCount; index++) {
-            offsets[index + 1] = checkBounds("page offset", endOffsets[index], offsets[index] + Checksums.BYTES, pagesByteCount);
+            offsets[index + 1] =
+                    checkBounds("page offset", endOffsets[index], offsets[index] + Checksums.BYTES, pagesByteCount);
         }
         return offsets;
     }

@@ -26,7 +26,8 @@ public final class BlockReader {
     private static final int CACHED_KEY_PAGE_COUNT = 8;
 
     private final PageCodec pageCodec = new PageCodec();
-    private final KeyPage[] keyPages = Stream.generate(KeyPage::new).limit(CACHED_KEY_PAGE_COUNT).toArray(KeyPage[]::new);
+    private final KeyPage[] keyPages =
+            Stream.generate(KeyPage::new).limit(CACHED_KEY_PAGE_COUNT).toArray(KeyPage[]::new);
     private final double[] pageValues = new double[PAGE_ROW_COUNT];
     private byte[] pageBytes = {};
 
@@ -36,11 +37,12 @@ public final class BlockReader {
     }
 
     /** Returns the positions of the visible rows, in key order. */
-    public List<RowRange> findVisibleRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
+    List<RowRange> findVisibleRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
         List<RowRange> rowRanges = new ArrayList<>(1);
         for (KeyRange part : deletedKeys.subtractFrom(range)) {
             int startRow = countRowsBelow(block, part.firstKey());
-            int endRow = part.lastKey() == Long.MAX_VALUE ? block.getRowCount() : countRowsBelow(block, part.lastKey() + 1);
+            int endRow =
+                    part.lastKey() == Long.MAX_VALUE ? block.getRowCount() : countRowsBelow(block, part.lastKey() + 1);
             if (startRow < endRow) {
                 rowRanges.add(new RowRange(startRow, endRow));
             }
@@ -50,24 +52,30 @@ public final class BlockReader {
 
     /** Appends the visible rows' keys to {@code output}, in key order. The appended values are unspecified. */
     public void readKeys(Block block, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
-        forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> appendKeys(block, pageIndex, offset, count, output));
+        forEachPage(
+                findVisibleRows(block, range, deletedKeys),
+                (pageIndex, offset, count) -> appendKeys(block, pageIndex, offset, count, output));
     }
 
     /** Appends the visible rows' keys and their values in a numeric column to {@code output}, in key order. */
-    public void readPairs(Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
+    public void readPairs(
+            Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
         ColumnType type = block.getColumnTypes().get(valueColumnIndex);
         checkArgument(type.isNumeric(), "column %s has the non-numeric type %s", valueColumnIndex, type);
         forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
-            pageCodec.decodeNumbers(loadPage(block, valueColumnIndex, pageIndex), type, block.getPageRowCount(pageIndex), pageValues);
+            pageCodec.decodeNumbers(
+                    loadPage(block, valueColumnIndex, pageIndex), type, block.getPageRowCount(pageIndex), pageValues);
             appendKeys(block, pageIndex, offset, count, output);
             System.arraycopy(pageValues, offset, output.getValues(), output.size() - count, count);
         });
     }
 
     /** Returns the columns at {@code columnIndexes} of the rows in {@code rowRanges}. */
-    public RowBatch readRows(Block block, List<Integer> columnIndexes, List<RowRange> rowRanges) {
+    RowBatch readRows(Block block, List<Integer> columnIndexes, List<RowRange> rowRanges) {
         return new RowBatch(
-                columnIndexes.stream().map(columnIndex -> readColumn(block, columnIndex, rowRanges)).toList(),
+                columnIndexes.stream()
+                        .map(columnIndex -> readColumn(block, columnIndex, rowRanges))
+                        .toList(),
                 RowRange.countRows(rowRanges));
     }
 
@@ -97,7 +105,8 @@ public final class BlockReader {
         if (pageIndex < 0) {
             return 0;
         }
-        return pageIndex * PAGE_ROW_COUNT + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
+        return pageIndex * PAGE_ROW_COUNT
+                + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
     }
 
     private static int countKeysBelow(long[] sortedKeys, int count, long key) {
@@ -112,7 +121,8 @@ public final class BlockReader {
         KeyPage page = keyPages[pageIndex % CACHED_KEY_PAGE_COUNT];
         if (!block.equals(page.block) || page.pageIndex != pageIndex) {
             page.block = null;
-            pageCodec.decodeKeys(loadPage(block, block.getKeyColumnIndex(), pageIndex), block.getPageRowCount(pageIndex), page.keys);
+            pageCodec.decodeKeys(
+                    loadPage(block, block.getKeyColumnIndex(), pageIndex), block.getPageRowCount(pageIndex), page.keys);
             page.block = block;
             page.pageIndex = pageIndex;
         }
@@ -142,7 +152,10 @@ public final class BlockReader {
 
     private static final class KeyPage {
         final long[] keys = new long[PAGE_ROW_COUNT];
-        @Nullable Block block;
+
+        @Nullable
+        Block block;
+
         int pageIndex;
     }
 }

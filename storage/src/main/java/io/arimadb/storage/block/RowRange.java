@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The rows of a block from {@code startRow}, inclusive, to {@code endRow}, exclusive. */
-public record RowRange(int startRow, int endRow) {
-    public static int countRows(List<RowRange> ranges) {
+record RowRange(int startRow, int endRow) {
+    static int countRows(List<RowRange> ranges) {
         return ranges.stream().mapToInt(range -> range.endRow - range.startRow).sum();
     }
 
     /** Returns at most {@code count} rows from {@code offset} of the concatenation of {@code ranges}. */
-    public static List<RowRange> sliceRows(List<RowRange> ranges, int offset, int count) {
+    static List<RowRange> sliceRows(List<RowRange> ranges, int offset, int count) {
         List<RowRange> slices = new ArrayList<>();
         int precedingCount = 0;
         for (RowRange range : ranges) {

@@ -60,7 +60,8 @@ public final class ByteReader {
     /** Returns a decoded {@code value} as an int, if it is from {@code minValue} to {@code maxValue}. */
     public static int checkBounds(String fieldName, long value, int minValue, int maxValue) {
         if (value < minValue || value > maxValue) {
-            throw new CorruptDataException("%s is %d, expected %d to %d".formatted(fieldName, value, minValue, maxValue));
+            throw new CorruptDataException(
+                    "%s is %d, expected %d to %d".formatted(fieldName, value, minValue, maxValue));
         }
         return (int) value;
     }

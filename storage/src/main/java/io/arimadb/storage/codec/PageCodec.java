@@ -29,7 +29,7 @@ public final class PageCodec {
     public void encode(ColumnVector column, int offset, int count, ByteWriter output) {
         BitSet nulls = column.getNulls(offset, count);
         writeLengthPrefixed(nulls.toByteArray(), output);
-        if (column.getType() == ColumnType.TEXT) {
+        if (column.getType().isStoredAsText()) {
             encodeTexts(column, offset, count, output);
             return;
         }
@@ -60,7 +60,7 @@ public final class PageCodec {
         } else {
             longCodec.decode(input, longs, 0, count);
         }
-        String[] dictionary = column.getType() == ColumnType.TEXT ? readDictionary(input, count) : null;
+        String[] dictionary = column.getType().isStoredAsText() ? readDictionary(input, count) : null;
         if (nulls.isEmpty() && dictionary == null) {
             column.appendLongs(longs, 0, count);
             return;
@@ -71,7 +71,8 @@ public final class PageCodec {
             } else if (dictionary == null) {
                 column.appendLong(longs[index]);
             } else {
-                column.appendText(dictionary[ByteReader.checkBounds("dictionary index", longs[index], 0, dictionary.length - 1)]);
+                column.appendText(
+                        dictionary[ByteReader.checkBounds("dictionary index", longs[index], 0, dictionary.length - 1)]);
             }
         }
     }
@@ -110,7 +111,9 @@ public final class PageCodec {
 
     private static String[] readDictionary(ByteReader input, int maxSize) {
         String[] dictionary = new String[input.readBoundedVarint("dictionary size", maxSize)];
-        Arrays.setAll(dictionary, _ -> new String(input.readBytes(input.readBoundedVarint("text length", Integer.MAX_VALUE)), UTF_8));
+        Arrays.setAll(
+                dictionary,
+                _ -> new String(input.readBytes(input.readBoundedVarint("text length", Integer.MAX_VALUE)), UTF_8));
         return dictionary;
     }
 

@@ -20,7 +20,11 @@ public final class RowBatchCodec {
         PageCodec codec = new PageCodec();
         for (int columnIndex = 0; columnIndex < rows.getColumnCount(); columnIndex++) {
             for (int offset = 0; offset < rows.getRowCount(); offset += PAGE_ROW_COUNT) {
-                codec.encode(rows.getColumn(columnIndex), offset, Math.min(PAGE_ROW_COUNT, rows.getRowCount() - offset), output);
+                codec.encode(
+                        rows.getColumn(columnIndex),
+                        offset,
+                        Math.min(PAGE_ROW_COUNT, rows.getRowCount() - offset),
+                        output);
             }
         }
         return output.toByteArray();
@@ -28,7 +32,8 @@ public final class RowBatchCodec {
 
     public static RowBatch decode(byte[] bytes) {
         ByteReader input = new ByteReader(bytes);
-        List<ColumnVector> columns = readColumnTypes(input).stream().map(ColumnVector::new).toList();
+        List<ColumnVector> columns =
+                readColumnTypes(input).stream().map(ColumnVector::new).toList();
         int rowCount = input.readBoundedVarint("row count", Integer.MAX_VALUE);
         PageCodec codec = new PageCodec();
         for (ColumnVector column : columns) {

@@ -1,0 +1,130 @@
+package io.arimadb.worker.block;
+
+import io.arimadb.storage.BlockId;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The file operations and the disk usage of one segment's blocks. The caller serializes operations on one block. */
+final class BlockDirectory {
+    private static final Pattern BLOCK_FILE_NAME = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{8})\\.block");
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final String QUARANTINE_SUFFIX = ".corrupt";
+    /** The JDK copies each write to a native buffer of the same size, which it caches for each thread. */
+    private static final int MAX_WRITE_BYTE_COUNT = 1 << 20;
+
+    private final Path path;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicInteger blockCount = new AtomicInteger();
+
+    BlockDirectory(Path segmentDirectory) {
+        path = segmentDirectory.resolve("blocks").toAbsolutePath();
+    }
+
+    Path getBlockPath(BlockId id) {
+        return path.resolve(id + ".block");
+    }
+
+    long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    int getBlockCount() {
+        return blockCount.get();
+    }
+
+    /** Returns the free space of the file system, or 0 if it cannot be determined. */
+    long getFreeBytes() {
+        return path.toFile().getUsableSpace();
+    }
+
+    /** Creates the directory if necessary, removes unfinished writes and returns the stored blocks. */
+    List<BlockFile> recoverFiles() throws IOException {
+        createDirectories(path);
+        List<BlockFile> files = new ArrayList<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+            for (Path entry : entries) {
+                Matcher name = BLOCK_FILE_NAME.matcher(String.valueOf(entry.getFileName()));
+                if (name.matches()) {
+                    var id = new BlockId(HexFormat.fromHexDigitsToLong(name.group(1)), HexFormat.fromHexDigits(name.group(2)));
+                    files.add(reserveFile(id, Files.size(entry)));
+                } else if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
+                    Files.delete(entry);
+                }
+            }
+        }
+        // The previous process may have stopped between a rename and its fsync.
+        syncPath(path);
+        return files;
+    }
+
+    /** Adds a file to the disk usage. */
+    BlockFile reserveFile(BlockId id, long byteCount) {
+        usedBytes.addAndGet(byteCount);
+        blockCount.incrementAndGet();
+        return new BlockFile(id, this, byteCount);
+    }
+
+    void releaseFile(BlockFile file) {
+        usedBytes.addAndGet(-file.getByteCount());
+        blockCount.decrementAndGet();
+    }
+
+    /** Writes a block file atomically and durably. */
+    void writeFile(BlockId id, byte[] bytes) throws IOException {
+        createDirectories(path);
+        Path temporaryPath = path.resolve(id + TEMPORARY_SUFFIX);
+        try {
+            try (OutputStream output = Files.newOutputStream(temporaryPath)) {
+                for (int offset = 0; offset < bytes.length; offset += MAX_WRITE_BYTE_COUNT) {
+                    output.write(bytes, offset, Math.min(MAX_WRITE_BYTE_COUNT, bytes.length - offset));
+                }
+            }
+            syncPath(temporaryPath);
+            Files.move(temporaryPath, getBlockPath(id), StandardCopyOption.ATOMIC_MOVE);
+            syncPath(path);
+        } catch (IOException e) {
+            Files.deleteIfExists(temporaryPath);
+            Files.deleteIfExists(getBlockPath(id));
+            throw e;
+        }
+    }
+
+    /** Renames a corrupt file rather than deleting it, because its intact pages could be the last copy of their rows. */
+    void quarantineFile(BlockId id) throws IOException {
+        if (Files.exists(getBlockPath(id))) {
+            Files.move(getBlockPath(id), path.resolve(id + QUARANTINE_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    void deleteQuarantinedFile(BlockId id) throws IOException {
+        Files.deleteIfExists(path.resolve(id + QUARANTINE_SUFFIX));
+    }
+
+    private static synchronized void createDirectories(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Path parent = Objects.requireNonNull(directory.getParent());
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
+    }
+
+    private static void syncPath(Path fileOrDirectory) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
+            channel.force(true);
+        }
+    }
+}

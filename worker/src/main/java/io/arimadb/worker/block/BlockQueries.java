@@ -1,0 +1,53 @@
+package io.arimadb.worker.block;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.AggregateBlocksRequest;
+import io.arimadb.rpc.proto.BlockAggregate;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.proto.ScanBlockResponse;
+import io.arimadb.rpc.proto.VisibleBlock;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.Block;
+import io.arimadb.storage.block.BlockCursor;
+import io.arimadb.storage.codec.RowBatchCodec;
+import java.util.List;
+
+/** Evaluates scans and aggregates on one block. */
+final class BlockQueries {
+    private static final int TARGET_RESPONSE_BYTE_SIZE = 2 << 20;
+
+    private BlockQueries() {}
+
+    static ScanBlockResponse scanBlock(Block block, ScanBlockRequest request) {
+        KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
+        var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, BlockMessages.getDeletedRanges(request.getBlock()), request.getDescending());
+        cursor.skipRows(request.getOffset());
+        int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
+        RowBatch.Builder rows = RowBatch.builder(cursor.getColumnTypes());
+        while (cursor.getRemainingRowCount() > 0 && rows.getRowCount() < limit && rows.getByteSize() < TARGET_RESPONSE_BYTE_SIZE) {
+            RowBatch batch = cursor.readBatch(limit - rows.getRowCount());
+            rows.appendRows(batch, 0, batch.getRowCount());
+        }
+        return ScanBlockResponse.newBuilder()
+                .setRows(UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(rows.build())))
+                .setRemainingRowCount(cursor.getRemainingRowCount())
+                .build();
+    }
+
+    static BlockAggregate aggregateBlock(Block block, VisibleBlock visibleBlock, AggregateBlocksRequest request) {
+        KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
+        var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, BlockMessages.getDeletedRanges(visibleBlock), false);
+        BlockAggregate.Builder result = BlockAggregate.newBuilder().setRowCount(cursor.getRemainingRowCount());
+        List<ColumnAggregator> aggregators = cursor.getColumnTypes().stream().map(ColumnAggregator::new).toList();
+        while (!aggregators.isEmpty() && cursor.getRemainingRowCount() > 0) {
+            RowBatch batch = cursor.readBatch(Integer.MAX_VALUE);
+            for (int columnIndex = 0; columnIndex < aggregators.size(); columnIndex++) {
+                aggregators.get(columnIndex).addValues(batch.getColumn(columnIndex));
+            }
+        }
+        aggregators.forEach(aggregator -> result.addColumns(aggregator.toMessage()));
+        return result.build();
+    }
+}

@@ -1,0 +1,69 @@
+package io.arimadb.worker.block;
+
+import io.arimadb.rpc.HedgedCall;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BlockIdList;
+import io.arimadb.rpc.proto.BlockIdMessage;
+import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.block.Block;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+
+/** Adds and removes this worker's replicas, fencing deletions by the copy token that blocks.proto describes. */
+final class BlockReplicator {
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
+
+    private final BlockStore store;
+    private final WorkerDirectory workers;
+    private long copyToken = new SecureRandom().nextLong();
+
+    BlockReplicator(BlockStore store, WorkerDirectory workers) {
+        this.store = store;
+        this.workers = workers;
+    }
+
+    /** Ensures that the store has an intact copy of a block. */
+    void copyBlock(BlockId id, List<Integer> sourceWorkerIds) {
+        synchronized (this) {
+            copyToken++;
+        }
+        if (!store.verify(id)) {
+            store.write(fetchBlock(id, sourceWorkerIds));
+        }
+    }
+
+    /** Returns the bytes of the first intact copy that a source delivers. */
+    byte[] fetchBlock(BlockId id, List<Integer> sourceWorkerIds) {
+        return HedgedCall.call(sourceWorkerIds, HEDGE_DELAY, workerId -> {
+            byte[] bytes = BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                    .withDeadlineAfter(FETCH_TIMEOUT)
+                    .readBlock(BlockMessages.toMessage(id))
+                    .getData()
+                    .toByteArray();
+            Block.wrap(bytes).verifyPages();
+            return bytes;
+        });
+    }
+
+    synchronized BlockIdList listBlocks() {
+        return BlockIdList.newBuilder()
+                .setCopyToken(copyToken)
+                .addAllIds(store.listBlocks().stream().map(BlockMessages::toMessage).toList())
+                .build();
+    }
+
+    void deleteBlocks(BlockIdList request) {
+        for (BlockIdMessage id : request.getIdsList()) {
+            synchronized (this) {
+                if (request.hasCopyToken() && request.getCopyToken() != copyToken) {
+                    return;
+                }
+                store.delete(BlockMessages.fromMessage(id));
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.arimadb.worker.block;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.AggregateBlocksRequest;
+import io.arimadb.rpc.proto.AggregateBlocksResponse;
+import io.arimadb.rpc.proto.BlockAggregate;
+import io.arimadb.rpc.proto.BlockData;
+import io.arimadb.rpc.proto.BlockIdList;
+import io.arimadb.rpc.proto.BlockIdMessage;
+import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.rpc.proto.CompactBlocksRequest;
+import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.arimadb.rpc.proto.GenerateBlocksRequest;
+import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.proto.ScanBlockResponse;
+import io.arimadb.rpc.proto.VisibleBlock;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.block.Block;
+import io.arimadb.worker.block.generator.BlockGenerator;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The gRPC handlers of blocks.proto. */
+public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
+    private static final String SCAN_QUEUE_KEY = "block scans";
+    private static final int GENERATOR_HEAP_DIVISOR = 3;
+    private static final Executor DISK_THREADS = Executors.newCachedThreadPool(Thread.ofPlatform().name("block-io-", 0).daemon().factory());
+
+    private final BlockStore store;
+    private final FairExecutor executor;
+    private final BlockReplicator replicator;
+    private final BlockCompactor compactor;
+    private final BlockGenerator generator;
+
+    public BlockService(BlockStore store, WorkerDirectory workers, FairExecutor executor) {
+        this.store = store;
+        this.executor = executor;
+        BlockWriter writer = new BlockWriter(workers);
+        replicator = new BlockReplicator(store, workers);
+        compactor = new BlockCompactor(store, replicator, writer, executor);
+        generator = new BlockGenerator(writer, executor, Runtime.getRuntime().maxMemory() / GENERATOR_HEAP_DIVISOR);
+    }
+
+    @Override
+    public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
+        acknowledgeAfter(observer, () -> store.write(request.getData().toByteArray()));
+    }
+
+    @Override
+    public void readBlock(BlockIdMessage request, StreamObserver<BlockData> observer) {
+        RpcCalls.respond(observer, () -> {
+            Block block = store.open(BlockMessages.fromMessage(request));
+            block.verifyPages();
+            return BlockData.newBuilder().setData(UnsafeByteOperations.unsafeWrap(block.toByteArray())).build();
+        });
+    }
+
+    @Override
+    public void copyBlock(CopyBlockRequest request, StreamObserver<Acknowledgement> observer) {
+        acknowledgeAfter(observer, () -> replicator.copyBlock(BlockMessages.fromMessage(request.getId()), request.getSourceWorkerIdsList()));
+    }
+
+    @Override
+    public void scanBlock(ScanBlockRequest request, StreamObserver<ScanBlockResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> executor.call(SCAN_QUEUE_KEY, () -> BlockQueries.scanBlock(openBlock(request.getBlock()), request)));
+    }
+
+    @Override
+    public void aggregateBlocks(AggregateBlocksRequest request, StreamObserver<AggregateBlocksResponse> observer) {
+        List<Callable<BlockAggregate>> tasks = request.getBlocksList().stream()
+                .<Callable<BlockAggregate>>map(block -> () -> BlockQueries.aggregateBlock(openBlock(block), block, request))
+                .toList();
+        // Each call has its own queue, so that a small table does not wait for a large one.
+        RpcCalls.respondInterruptibly(observer, () -> AggregateBlocksResponse.newBuilder().addAllBlocks(executor.callAll(observer, tasks)).build());
+    }
+
+    @Override
+    public void compactBlocks(CompactBlocksRequest request, StreamObserver<WrittenBlock> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> compactor.compactBlocks(request));
+    }
+
+    @Override
+    public void generateBlocks(GenerateBlocksRequest request, StreamObserver<WrittenBlock> observer) {
+        RpcCalls.streamInterruptibly(observer, () -> generator.generateBlocks(request, observer::onNext));
+    }
+
+    @Override
+    public void listBlocks(ListBlocksRequest request, StreamObserver<BlockIdList> observer) {
+        RpcCalls.respond(observer, replicator::listBlocks);
+    }
+
+    @Override
+    public void deleteBlocks(BlockIdList request, StreamObserver<Acknowledgement> observer) {
+        acknowledgeAfter(observer, () -> replicator.deleteBlocks(request));
+    }
+
+    private Block openBlock(VisibleBlock block) {
+        return store.open(BlockMessages.getBlockId(block));
+    }
+
+    /**
+     * Runs {@code action} on a platform thread. File I/O on a virtual thread occupies its carrier, and on one core a slow
+     * fsync would then delay every other request and the heartbeats.
+     */
+    private static void acknowledgeAfter(StreamObserver<Acknowledgement> observer, Runnable action) {
+        DISK_THREADS.execute(() -> RpcCalls.respond(observer, Executors.callable(action, Acknowledgement.getDefaultInstance())));
+    }
+}
