@@ -12,6 +12,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,16 +39,29 @@ public final class RpcCalls {
 
     /** Like {@link #respond}, and interrupts the handler if the caller cancels the call or its deadline passes. */
     public static <T> void respondInterruptibly(StreamObserver<T> observer, Callable<T> handler) {
+        respond(observer, () -> callInterruptibly(handler));
+    }
+
+    /** Like {@link #respondInterruptibly}, for a handler that sends any number of responses itself. */
+    public static void streamInterruptibly(StreamObserver<?> observer, Runnable handler) {
+        try {
+            callInterruptibly(Executors.callable(handler));
+        } catch (Exception e) {
+            observer.onError(toStatusException(e));
+            return;
+        }
+        observer.onCompleted();
+    }
+
+    private static <T> T callInterruptibly(Callable<T> handler) throws Exception {
         Thread thread = Thread.currentThread();
         Context.CancellationListener listener = _ -> thread.interrupt();
-        respond(observer, () -> {
-            Context.current().addListener(listener, Runnable::run);
-            try {
-                return handler.call();
-            } finally {
-                Context.current().removeListener(listener);
-            }
-        });
+        Context.current().addListener(listener, Runnable::run);
+        try {
+            return handler.call();
+        } finally {
+            Context.current().removeListener(listener);
+        }
     }
 
     /** Makes a blocking call, converting its failure with {@link #toException}. */

@@ -12,11 +12,17 @@ public final class BlockMessages {
     private BlockMessages() {}
 
     public static BlockIdMessage toMessage(BlockId id) {
-        return BlockIdMessage.newBuilder().setTransactionId(id.transactionId()).setSequence(id.sequence()).build();
+        return BlockIdMessage.newBuilder()
+                .setTransactionId(id.transactionId())
+                .setSequence(id.sequence())
+                .build();
     }
 
     public static KeyRangeMessage toMessage(KeyRange range) {
-        return KeyRangeMessage.newBuilder().setFirstKey(range.firstKey()).setLastKey(range.lastKey()).build();
+        return KeyRangeMessage.newBuilder()
+                .setFirstKey(range.firstKey())
+                .setLastKey(range.lastKey())
+                .build();
     }
 
     public static BlockId fromMessage(BlockIdMessage message) {
@@ -28,7 +34,8 @@ public final class BlockMessages {
     }
 
     public static VisibleBlock toVisibleBlock(BlockId id, KeyRangeSet deletedKeys) {
-        VisibleBlock.Builder block = VisibleBlock.newBuilder().setTransactionId(id.transactionId()).setSequence(id.sequence());
+        VisibleBlock.Builder block =
+                VisibleBlock.newBuilder().setTransactionId(id.transactionId()).setSequence(id.sequence());
         deletedKeys.ranges().forEach(range -> block.addDeletedRanges(toMessage(range)));
         return block.build();
     }
@@ -40,6 +47,8 @@ public final class BlockMessages {
     public static KeyRangeSet getDeletedRanges(VisibleBlock block) {
         return block.getDeletedRangesCount() == 0
                 ? KeyRangeSet.EMPTY
-                : new KeyRangeSet(block.getDeletedRangesList().stream().map(BlockMessages::fromMessage).toList());
+                : new KeyRangeSet(block.getDeletedRangesList().stream()
+                        .map(BlockMessages::fromMessage)
+                        .toList());
     }
 }

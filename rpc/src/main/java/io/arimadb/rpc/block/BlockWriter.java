@@ -48,17 +48,21 @@ public final class BlockWriter {
      * @throws ArimadbException if the spares run out; its code is {@code DISK_FULL} if any worker reported that
      */
     public WrittenBlock write(EncodedBlock block, BlockTarget target) {
-        List<Integer> candidates = Stream.concat(target.getReplicaWorkerIdsList().stream(), target.getSpareWorkerIdsList().stream())
+        List<Integer> candidates = Stream.concat(
+                        target.getReplicaWorkerIdsList().stream(), target.getSpareWorkerIdsList().stream())
                 .distinct()
                 .toList();
-        BlockData data = BlockData.newBuilder().setData(UnsafeByteOperations.unsafeWrap(block.bytes())).build();
+        BlockData data = BlockData.newBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(block.bytes()))
+                .build();
         List<Integer> acknowledged = writeReplicas(data, candidates.iterator(), target.getReplicaWorkerIdsCount());
         return WrittenBlock.newBuilder()
                 .setId(BlockMessages.toMessage(block.id()))
                 .setRowCount(block.rowCount())
                 .setByteCount(block.bytes().length)
                 .setKeyRange(BlockMessages.toMessage(block.keyRange()))
-                .addAllReplicaWorkerIds(candidates.stream().filter(acknowledged::contains).toList())
+                .addAllReplicaWorkerIds(
+                        candidates.stream().filter(acknowledged::contains).toList())
                 .build();
     }
 
@@ -80,7 +84,8 @@ public final class BlockWriter {
                     throw createWriteFailure(failures, replicaCount);
                 }
                 Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-                Future<Integer> finished = writes.pollFinished(acknowledged.isEmpty() ? INITIAL_HEDGE_DELAY : Comparators.max(MIN_HEDGE_DELAY, elapsed));
+                Future<Integer> finished = writes.pollFinished(
+                        acknowledged.isEmpty() ? INITIAL_HEDGE_DELAY : Comparators.max(MIN_HEDGE_DELAY, elapsed));
                 if (finished == null) {
                     isLate = true;
                 } else if (finished.state() == Future.State.SUCCESS) {
@@ -94,7 +99,9 @@ public final class BlockWriter {
     }
 
     private int writeReplica(int workerId, BlockData data) {
-        BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId)).withDeadlineAfter(WRITE_TIMEOUT).writeBlock(data);
+        BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                .withDeadlineAfter(WRITE_TIMEOUT)
+                .writeBlock(data);
         return workerId;
     }
 
@@ -102,6 +109,9 @@ public final class BlockWriter {
         ArimadbException cause = failures.stream()
                 .reduce((chosen, next) -> chosen.getCode() == ErrorCode.DISK_FULL ? chosen : next)
                 .orElseGet(() -> new ArimadbException(ErrorCode.UNAVAILABLE, "too few distinct workers"));
-        return new ArimadbException(cause.getCode(), "cannot write %d replicas of a block: %s".formatted(replicaCount, cause.getMessage()), cause);
+        return new ArimadbException(
+                cause.getCode(),
+                "cannot write %d replicas of a block: %s".formatted(replicaCount, cause.getMessage()),
+                cause);
     }
 }

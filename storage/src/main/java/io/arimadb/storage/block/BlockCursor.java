@@ -21,7 +21,8 @@ public final class BlockCursor {
     private int remainingRowCount;
 
     /** The descending order is the exact reverse of the ascending one, also among equal keys. */
-    public BlockCursor(Block block, List<Integer> columnIndexes, KeyRange range, KeyRangeSet deletedKeys, boolean isDescending) {
+    public BlockCursor(
+            Block block, List<Integer> columnIndexes, KeyRange range, KeyRangeSet deletedKeys, boolean isDescending) {
         this.block = block;
         this.columnIndexes = List.copyOf(columnIndexes);
         this.isDescending = isDescending;

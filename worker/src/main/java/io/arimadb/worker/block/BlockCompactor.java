@@ -37,20 +37,27 @@ final class BlockCompactor {
     }
 
     WrittenBlock compactBlocks(CompactBlocksRequest request) {
-        List<Block> sources = request.getSourcesList().stream().map(this::openSource).toList();
+        List<Block> sources =
+                request.getSourcesList().stream().map(this::openSource).toList();
         Block firstSource = sources.getFirst();
         RowBatch.Builder rows = RowBatch.builder(firstSource.getColumnTypes());
         for (int index = 0; index < sources.size(); index++) {
             Block source = sources.get(index);
-            checkArgument(source.getColumnTypes().equals(firstSource.getColumnTypes()), "blocks %s and %s have different column types", firstSource.getId(), source.getId());
-            KeyRangeSet deletedKeys = BlockMessages.getDeletedRanges(request.getSources(index).getBlock());
+            checkArgument(
+                    source.getColumnTypes().equals(firstSource.getColumnTypes()),
+                    "blocks %s and %s have different column types",
+                    firstSource.getId(),
+                    source.getId());
+            KeyRangeSet deletedKeys =
+                    BlockMessages.getDeletedRanges(request.getSources(index).getBlock());
             executor.call(QUEUE_KEY, Executors.callable(() -> appendVisibleRows(source, deletedKeys, rows)));
         }
         if (rows.getRowCount() == 0) {
             return WrittenBlock.newBuilder().setId(request.getTarget().getId()).build();
         }
         BlockId id = BlockMessages.fromMessage(request.getTarget().getId());
-        EncodedBlock block = executor.call(QUEUE_KEY, () -> BlockEncoder.encode(id, rows.build(), firstSource.getKeyColumnIndex()));
+        EncodedBlock block =
+                executor.call(QUEUE_KEY, () -> BlockEncoder.encode(id, rows.build(), firstSource.getKeyColumnIndex()));
         return writer.write(block, request.getTarget());
     }
 
@@ -60,9 +67,13 @@ final class BlockCompactor {
     }
 
     private static void appendVisibleRows(Block block, KeyRangeSet deletedKeys, RowBatch.Builder rows) {
-        List<Integer> columnIndexes = IntStream.range(0, block.getColumnTypes().size()).boxed().toList();
+        List<Integer> columnIndexes =
+                IntStream.range(0, block.getColumnTypes().size()).boxed().toList();
         BlockCursor cursor = new BlockCursor(block, columnIndexes, KeyRange.ALL, deletedKeys, false);
-        checkArgument(rows.getRowCount() + cursor.getRemainingRowCount() <= BlockEncoder.MAX_ROW_COUNT, "the sources have more than %s visible rows", BlockEncoder.MAX_ROW_COUNT);
+        checkArgument(
+                rows.getRowCount() + cursor.getRemainingRowCount() <= BlockEncoder.MAX_ROW_COUNT,
+                "the sources have more than %s visible rows",
+                BlockEncoder.MAX_ROW_COUNT);
         while (cursor.getRemainingRowCount() > 0) {
             RowBatch batch = cursor.readBatch(Integer.MAX_VALUE);
             rows.appendRows(batch, 0, batch.getRowCount());

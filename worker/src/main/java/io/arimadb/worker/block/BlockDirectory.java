@@ -58,7 +58,8 @@ final class BlockDirectory {
             for (Path entry : entries) {
                 Matcher name = BLOCK_FILE_NAME.matcher(String.valueOf(entry.getFileName()));
                 if (name.matches()) {
-                    var id = new BlockId(HexFormat.fromHexDigitsToLong(name.group(1)), HexFormat.fromHexDigits(name.group(2)));
+                    var id = new BlockId(
+                            HexFormat.fromHexDigitsToLong(name.group(1)), HexFormat.fromHexDigits(name.group(2)));
                     files.add(reserveFile(id, Files.size(entry)));
                 } else if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
                     Files.delete(entry);

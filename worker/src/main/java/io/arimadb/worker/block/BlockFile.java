@@ -76,6 +76,7 @@ final class BlockFile {
         mapping.clean();
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The cleaner closes the arena.
     private Block mapBlock(Consumer<CorruptDataException> corruptionListener) throws IOException {
         Arena arena = Arena.ofShared();
         try {

@@ -22,11 +22,18 @@ final class BlockQueries {
 
     static ScanBlockResponse scanBlock(Block block, ScanBlockRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
-        var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, BlockMessages.getDeletedRanges(request.getBlock()), request.getDescending());
+        var cursor = new BlockCursor(
+                block,
+                request.getColumnIndexesList(),
+                range,
+                BlockMessages.getDeletedRanges(request.getBlock()),
+                request.getDescending());
         cursor.skipRows(request.getOffset());
         int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
         RowBatch.Builder rows = RowBatch.builder(cursor.getColumnTypes());
-        while (cursor.getRemainingRowCount() > 0 && rows.getRowCount() < limit && rows.getByteSize() < TARGET_RESPONSE_BYTE_SIZE) {
+        while (cursor.getRemainingRowCount() > 0
+                && rows.getRowCount() < limit
+                && rows.getByteSize() < TARGET_RESPONSE_BYTE_SIZE) {
             RowBatch batch = cursor.readBatch(limit - rows.getRowCount());
             rows.appendRows(batch, 0, batch.getRowCount());
         }
@@ -38,9 +45,11 @@ final class BlockQueries {
 
     static BlockAggregate aggregateBlock(Block block, VisibleBlock visibleBlock, AggregateBlocksRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
-        var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, BlockMessages.getDeletedRanges(visibleBlock), false);
+        var cursor = new BlockCursor(
+                block, request.getColumnIndexesList(), range, BlockMessages.getDeletedRanges(visibleBlock), false);
         BlockAggregate.Builder result = BlockAggregate.newBuilder().setRowCount(cursor.getRemainingRowCount());
-        List<ColumnAggregator> aggregators = cursor.getColumnTypes().stream().map(ColumnAggregator::new).toList();
+        List<ColumnAggregator> aggregators =
+                cursor.getColumnTypes().stream().map(ColumnAggregator::new).toList();
         while (!aggregators.isEmpty() && cursor.getRemainingRowCount() > 0) {
             RowBatch batch = cursor.readBatch(Integer.MAX_VALUE);
             for (int columnIndex = 0; columnIndex < aggregators.size(); columnIndex++) {

@@ -52,7 +52,9 @@ final class BlockReplicator {
     synchronized BlockIdList listBlocks() {
         return BlockIdList.newBuilder()
                 .setCopyToken(copyToken)
-                .addAllIds(store.listBlocks().stream().map(BlockMessages::toMessage).toList())
+                .addAllIds(store.listBlocks().stream()
+                        .map(BlockMessages::toMessage)
+                        .toList())
                 .build();
     }
 

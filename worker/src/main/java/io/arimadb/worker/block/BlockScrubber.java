@@ -36,7 +36,9 @@ public final class BlockScrubber implements AutoCloseable {
                 Thread.sleep(passDelay);
                 for (BlockId id : store.listBlocks()) {
                     verifyBlock(store, id);
-                    Thread.sleep(Duration.ofSeconds(store.getByteCount(id)).dividedBy(BYTES_PER_SECOND).plus(MIN_BLOCK_DELAY));
+                    Thread.sleep(Duration.ofSeconds(store.getByteCount(id))
+                            .dividedBy(BYTES_PER_SECOND)
+                            .plus(MIN_BLOCK_DELAY));
                 }
             }
         } catch (InterruptedException e) {

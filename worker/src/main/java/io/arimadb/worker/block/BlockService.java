@@ -1,6 +1,7 @@
 package io.arimadb.worker.block;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
@@ -27,14 +28,15 @@ import io.arimadb.worker.block.generator.BlockGenerator;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** The gRPC handlers of blocks.proto. */
 public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private static final String SCAN_QUEUE_KEY = "block scans";
     private static final int GENERATOR_HEAP_DIVISOR = 3;
-    private static final Executor DISK_THREADS = Executors.newCachedThreadPool(Thread.ofPlatform().name("block-io-", 0).daemon().factory());
+    private static final ExecutorService DISK_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("block-io-", 0).daemon().factory());
 
     private final BlockStore store;
     private final FairExecutor executor;
@@ -61,27 +63,40 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         RpcCalls.respond(observer, () -> {
             Block block = store.open(BlockMessages.fromMessage(request));
             block.verifyPages();
-            return BlockData.newBuilder().setData(UnsafeByteOperations.unsafeWrap(block.toByteArray())).build();
+            return BlockData.newBuilder()
+                    .setData(UnsafeByteOperations.unsafeWrap(block.toByteArray()))
+                    .build();
         });
     }
 
     @Override
     public void copyBlock(CopyBlockRequest request, StreamObserver<Acknowledgement> observer) {
-        acknowledgeAfter(observer, () -> replicator.copyBlock(BlockMessages.fromMessage(request.getId()), request.getSourceWorkerIdsList()));
+        acknowledgeAfter(
+                observer,
+                () -> replicator.copyBlock(
+                        BlockMessages.fromMessage(request.getId()), request.getSourceWorkerIdsList()));
     }
 
     @Override
     public void scanBlock(ScanBlockRequest request, StreamObserver<ScanBlockResponse> observer) {
-        RpcCalls.respondInterruptibly(observer, () -> executor.call(SCAN_QUEUE_KEY, () -> BlockQueries.scanBlock(openBlock(request.getBlock()), request)));
+        RpcCalls.respondInterruptibly(
+                observer,
+                () -> executor.call(
+                        SCAN_QUEUE_KEY, () -> BlockQueries.scanBlock(openBlock(request.getBlock()), request)));
     }
 
     @Override
     public void aggregateBlocks(AggregateBlocksRequest request, StreamObserver<AggregateBlocksResponse> observer) {
         List<Callable<BlockAggregate>> tasks = request.getBlocksList().stream()
-                .<Callable<BlockAggregate>>map(block -> () -> BlockQueries.aggregateBlock(openBlock(block), block, request))
+                .<Callable<BlockAggregate>>map(
+                        block -> () -> BlockQueries.aggregateBlock(openBlock(block), block, request))
                 .toList();
         // Each call has its own queue, so that a small table does not wait for a large one.
-        RpcCalls.respondInterruptibly(observer, () -> AggregateBlocksResponse.newBuilder().addAllBlocks(executor.callAll(observer, tasks)).build());
+        RpcCalls.respondInterruptibly(
+                observer,
+                () -> AggregateBlocksResponse.newBuilder()
+                        .addAllBlocks(executor.callAll(observer, tasks))
+                        .build());
     }
 
     @Override
@@ -113,6 +128,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
      * fsync would then delay every other request and the heartbeats.
      */
     private static void acknowledgeAfter(StreamObserver<Acknowledgement> observer, Runnable action) {
-        DISK_THREADS.execute(() -> RpcCalls.respond(observer, Executors.callable(action, Acknowledgement.getDefaultInstance())));
+        RpcCalls.respond(
+                observer, () -> Blocking.await(DISK_THREADS.submit(action, Acknowledgement.getDefaultInstance())));
     }
 }

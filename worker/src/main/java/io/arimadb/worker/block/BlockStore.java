@@ -139,7 +139,10 @@ public final class BlockStore implements AutoCloseable {
 
     /** Returns the size that the blocks of all segments can reach, given the disk budget and the free space. */
     public long getBudgetBytes() {
-        long freeBytes = directories.stream().mapToLong(BlockDirectory::getFreeBytes).max().orElseThrow();
+        long freeBytes = directories.stream()
+                .mapToLong(BlockDirectory::getFreeBytes)
+                .max()
+                .orElseThrow();
         return Math.min(diskBudgetBytes, sumUsedBytes() + freeBytes);
     }
 
@@ -175,7 +178,8 @@ public final class BlockStore implements AutoCloseable {
                     "a worker's disk is full: a block needs %d bytes, and %d bytes of the disk budget of %d are in use"
                             .formatted(byteCount, usedBytes, diskBudgetBytes));
         }
-        return Collections.min(directories, Comparator.comparingLong(BlockDirectory::getUsedBytes)).reserveFile(id, byteCount);
+        return Collections.min(directories, Comparator.comparingLong(BlockDirectory::getUsedBytes))
+                .reserveFile(id, byteCount);
     }
 
     private void writeFile(BlockFile file, byte[] bytes) throws IOException {
@@ -184,10 +188,13 @@ public final class BlockStore implements AutoCloseable {
         } catch (IOException e) {
             file.getDirectory().releaseFile(file);
             // Java does not expose errno, and the message depends on the locale.
-            if (e.toString().contains("No space left on device") || file.getDirectory().getFreeBytes() < bytes.length) {
+            if (e.toString().contains("No space left on device")
+                    || file.getDirectory().getFreeBytes() < bytes.length) {
                 throw new ArimadbException(
                         ErrorCode.DISK_FULL,
-                        "a worker's disk is full: cannot write %d bytes to %s: %s".formatted(bytes.length, file.getPath(), e.getMessage()), e);
+                        "a worker's disk is full: cannot write %d bytes to %s: %s"
+                                .formatted(bytes.length, file.getPath(), e.getMessage()),
+                        e);
             }
             throw e;
         }

@@ -43,10 +43,16 @@ final class ColumnAggregator {
             return result.build();
         }
         if (type.isFloatingPoint()) {
-            return result.setDoubleSum(doubleSum).setDoubleMin(doubleMin).setDoubleMax(doubleMax).build();
+            return result.setDoubleSum(doubleSum)
+                    .setDoubleMin(doubleMin)
+                    .setDoubleMax(doubleMax)
+                    .build();
         }
         BigInteger sum = BigInteger.valueOf(highSum).shiftLeft(Integer.SIZE).add(BigInteger.valueOf(lowSum));
-        return result.setLongSum(ByteString.copyFrom(sum.toByteArray())).setLongMin(longMin).setLongMax(longMax).build();
+        return result.setLongSum(ByteString.copyFrom(sum.toByteArray()))
+                .setLongMin(longMin)
+                .setLongMax(longMax)
+                .build();
     }
 
     private void addLong(long value) {

@@ -46,12 +46,16 @@ public final class BlockGenerator {
         SeriesSpec spec = toSeriesSpec(request.getSeries());
         SeriesPartitioner partitioner = new SeriesPartitioner(spec, executor);
         int groupSize = spec.shuffle() ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT);
-        for (List<Integer> group : Lists.partition(ImmutableList.sortedCopyOf(request.getTargetsMap().keySet()), groupSize)) {
+        for (List<Integer> group : Lists.partition(
+                ImmutableList.sortedCopyOf(request.getTargetsMap().keySet()), groupSize)) {
             Blocking.acquire(blockPermits, group.size());
             try {
                 SortedMap<Integer, GeneratedBlock> blocks = new TreeMap<>();
                 for (int blockIndex : group) {
-                    blocks.put(blockIndex, new GeneratedBlock(BlockMessages.fromMessage(request.getTargetsOrThrow(blockIndex).getId())));
+                    blocks.put(
+                            blockIndex,
+                            new GeneratedBlock(BlockMessages.fromMessage(
+                                    request.getTargetsOrThrow(blockIndex).getId())));
                 }
                 partitioner.fillBlocks(blocks);
                 writeBlocks(blocks, request, listener);
@@ -62,7 +66,8 @@ public final class BlockGenerator {
     }
 
     /** Removes each block from {@code blocks} as its write starts, which frees its pages. */
-    private void writeBlocks(SortedMap<Integer, GeneratedBlock> blocks, GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
+    private void writeBlocks(
+            SortedMap<Integer, GeneratedBlock> blocks, GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
         try (TaskGroup<WrittenBlock> writes = new TaskGroup<>()) {
             while (!blocks.isEmpty() || writes.getPendingCount() > 0) {
                 if (blocks.isEmpty() || writes.getPendingCount() == MAX_CONCURRENT_WRITE_COUNT) {
@@ -78,7 +83,15 @@ public final class BlockGenerator {
     }
 
     private static SeriesSpec toSeriesSpec(SeriesSpecMessage message) {
-        return new SeriesSpec(message.getRowCount(), message.getArList(), message.getD(), message.getMaList(), message.getMean(),
-                message.getNoiseScale(), message.getSeed(), message.getShuffle(), message.getLoadShaped());
+        return new SeriesSpec(
+                message.getRowCount(),
+                message.getArList(),
+                message.getD(),
+                message.getMaList(),
+                message.getMean(),
+                message.getNoiseScale(),
+                message.getSeed(),
+                message.getShuffle(),
+                message.getLoadShaped());
     }
 }

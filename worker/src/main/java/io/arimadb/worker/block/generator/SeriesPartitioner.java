@@ -61,6 +61,10 @@ final class SeriesPartitioner {
     }
 
     private void runTasks(int taskCount, IntConsumer task) {
-        executor.callAll(QUEUE_KEY, IntStream.range(0, taskCount).mapToObj(index -> Executors.callable(() -> task.accept(index))).toList());
+        executor.callAll(
+                QUEUE_KEY,
+                IntStream.range(0, taskCount)
+                        .mapToObj(index -> Executors.callable(() -> task.accept(index)))
+                        .toList());
     }
 }

@@ -1,0 +1,71 @@
+package io.arimadb.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class KeyValueSorterTest {
+    enum KeyDistribution {
+        GRID,
+        TIMESTAMP_GRID,
+        GRID_WITH_GAPS,
+        GRID_WITH_DUPLICATES,
+        GRID_WITH_ONE_DUPLICATE,
+        GRID_WITH_ONE_OFFSET_KEY,
+        GRID_WITH_OUTLIER,
+        FEW_KEYS,
+        EXTREME_KEYS,
+        JITTERED,
+        RANDOM;
+
+        long createKey(int index, Random random) {
+            return switch (this) {
+                case GRID -> index - 1000L;
+                case TIMESTAMP_GRID -> 1_700_000_000_000_001L + index * 1_800_000_000L;
+                case GRID_WITH_GAPS -> 3L * (index + index / 7);
+                case GRID_WITH_DUPLICATES -> 60L * random.nextInt(index + 1);
+                case GRID_WITH_ONE_DUPLICATE -> index == 5 ? 6 : index;
+                case GRID_WITH_ONE_OFFSET_KEY -> 60L * index + (index == 9 ? 1 : 0);
+                case GRID_WITH_OUTLIER -> index == 1 ? Long.MIN_VALUE : index;
+                case FEW_KEYS -> random.nextInt(3);
+                case EXTREME_KEYS -> random.nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE;
+                case JITTERED -> index * 1_000_000L + random.nextInt(50_000);
+                case RANDOM -> random.nextLong();
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void agreesWithStableComparisonSort(KeyDistribution distribution) {
+        Random random = new Random(1);
+        KeyValueSorter sorter = new KeyValueSorter();
+        KeyValueBuffer pairs = new KeyValueBuffer();
+        for (int count : new int[] {0, 1, 2, 3, 70_000, 17, 64, 65, 5000, 300}) {
+            long[] keys = IntStream.range(0, count)
+                    .mapToLong(index -> distribution.createKey(index, random))
+                    .toArray();
+            Collections.shuffle(Longs.asList(keys), random);
+            pairs.clear();
+            IntStream.range(0, count).forEach(index -> pairs.append(keys[index], index));
+            double[] expectedValues = IntStream.range(0, count)
+                    .boxed()
+                    .sorted(Comparator.comparingLong(index -> keys[index]))
+                    .mapToDouble(index -> index)
+                    .toArray();
+
+            sorter.sort(pairs);
+
+            assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size()))
+                    .isEqualTo(Arrays.stream(keys).sorted().toArray());
+            assertThat(Arrays.copyOf(pairs.getValues(), pairs.size())).isEqualTo(expectedValues);
+        }
+    }
+}

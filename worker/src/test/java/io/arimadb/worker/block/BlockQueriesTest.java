@@ -1,0 +1,148 @@
+package io.arimadb.worker.block;
+
+import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.AggregateBlocksRequest;
+import io.arimadb.rpc.proto.BlockAggregate;
+import io.arimadb.rpc.proto.ColumnAggregate;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.proto.ScanBlockResponse;
+import io.arimadb.rpc.proto.VisibleBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockEncoder;
+import io.arimadb.storage.codec.RowBatchCodec;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockQueriesTest {
+    private static final BlockId ID = new BlockId(1, 0);
+    private static final int ROW_COUNT = 300_000;
+    private static final long NULL_KEY = 3;
+    private static final long NAN_KEY = 100;
+    private static final VisibleBlock BLOCK = BlockMessages.toVisibleBlock(ID, KeyRangeSet.of(new KeyRange(5, 9)));
+
+    @AutoClose
+    private final BlockServers servers = new BlockServers();
+
+    private BlockStore store;
+
+    @BeforeEach
+    void writeBlock(@TempDir Path directory) {
+        RowBatch.Builder rows =
+                RowBatch.builder(List.of(ColumnType.DOUBLE_PRECISION, ColumnType.BIGINT, ColumnType.BIGINT));
+        for (long key = 0; key < ROW_COUNT; key++) {
+            if (key == NULL_KEY) {
+                rows.appendNull(0);
+            } else {
+                rows.appendDouble(0, key == NAN_KEY ? Double.NaN : key / 2.0);
+            }
+            rows.appendLong(1, key);
+            rows.appendLong(2, Long.MIN_VALUE + key);
+            rows.endRow();
+        }
+        store = servers.startWorker(directory, 0);
+        store.write(BlockEncoder.encode(ID, rows.build(), 1).bytes());
+    }
+
+    @Test
+    void scanContinuesByOffsetInBoundedResponses() {
+        var request = ScanBlockRequest.newBuilder()
+                .setBlock(BLOCK)
+                .addColumnIndexes(1)
+                .addColumnIndexes(0);
+        List<long[]> responses = new ArrayList<>();
+        ScanBlockResponse response;
+        do {
+            response = servers.createStub(0).scanBlock(request.build());
+            responses.add(decodeFirstColumn(response));
+            request.setOffset(request.getOffset() + responses.getLast().length);
+        } while (response.getRemainingRowCount() > 0);
+
+        assertThat(responses).hasSize(3);
+        assertThat(responses.stream().flatMapToLong(Arrays::stream).toArray())
+                .isEqualTo(LongStream.range(0, ROW_COUNT)
+                        .filter(key -> key < 5 || key > 9)
+                        .toArray());
+    }
+
+    @Test
+    void scanAppliesRangeOrderOffsetAndLimit() {
+        ScanBlockResponse response = servers.createStub(0)
+                .scanBlock(ScanBlockRequest.newBuilder()
+                        .setBlock(BLOCK)
+                        .addColumnIndexes(1)
+                        .setRange(BlockMessages.toMessage(new KeyRange(2, 12)))
+                        .setDescending(true)
+                        .setOffset(1)
+                        .setLimit(3)
+                        .build());
+
+        assertThat(decodeFirstColumn(response)).containsExactly(11, 10, 4);
+        assertThat(response.getRemainingRowCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aggregateSkipsNullsAndSumsIntegersExactly() {
+        BlockAggregate aggregate = aggregateRange(new KeyRange(2, 10));
+
+        assertThat(aggregate.getRowCount()).isEqualTo(4);
+        assertThat(aggregate.getColumns(0))
+                .isEqualTo(ColumnAggregate.newBuilder()
+                        .setValueCount(3)
+                        .setDoubleSum(8)
+                        .setDoubleMin(1)
+                        .setDoubleMax(5)
+                        .build());
+        ColumnAggregate integers = aggregate.getColumns(1);
+        assertThat(new BigInteger(integers.getLongSum().toByteArray()))
+                .isEqualTo(BigInteger.valueOf(Long.MIN_VALUE).shiftLeft(2).add(BigInteger.valueOf(2 + 3 + 4 + 10)));
+        assertThat(integers.getLongMin()).isEqualTo(Long.MIN_VALUE + 2);
+        assertThat(integers.getLongMax()).isEqualTo(Long.MIN_VALUE + 10);
+    }
+
+    @Test
+    void aggregateOrdersNanLast() {
+        ColumnAggregate values =
+                aggregateRange(new KeyRange(NAN_KEY, Long.MAX_VALUE)).getColumns(0);
+
+        assertThat(values.getValueCount()).isEqualTo(ROW_COUNT - NAN_KEY);
+        assertThat(values.getDoubleMin()).isEqualTo(50.5);
+        assertThat(values.getDoubleMax()).isNaN();
+    }
+
+    @Test
+    void absentBlockIsUnavailable() {
+        store.delete(ID);
+
+        assertFailsWith(ErrorCode.UNAVAILABLE, () -> aggregateRange(KeyRange.ALL));
+    }
+
+    private BlockAggregate aggregateRange(KeyRange range) {
+        var request = AggregateBlocksRequest.newBuilder()
+                .addBlocks(BLOCK)
+                .addColumnIndexes(0)
+                .addColumnIndexes(2)
+                .setRange(BlockMessages.toMessage(range));
+        return servers.createStub(0).aggregateBlocks(request.build()).getBlocks(0);
+    }
+
+    private static long[] decodeFirstColumn(ScanBlockResponse response) {
+        RowBatch rows = RowBatchCodec.decode(response.getRows().toByteArray());
+        return Arrays.copyOf(rows.getColumn(0).getLongs(), rows.getRowCount());
+    }
+}

@@ -1,0 +1,154 @@
+package io.arimadb.worker.block;
+
+import static io.arimadb.worker.block.BlockServers.createTarget;
+import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
+import static io.arimadb.worker.block.TestBlocks.corruptFile;
+import static io.arimadb.worker.block.TestBlocks.createRows;
+import static io.arimadb.worker.block.TestBlocks.listFiles;
+import static io.arimadb.worker.block.TestBlocks.readValues;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.BlockData;
+import io.arimadb.rpc.proto.BlockIdList;
+import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.rpc.proto.CompactBlocksRequest;
+import io.arimadb.rpc.proto.CompactionSource;
+import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests the calls that move blocks between workers: write, copy, delete and compact. */
+class BlockReplicationTest {
+    private static final BlockId ID = new BlockId(1, 0);
+    private static final RowBatch ROWS = createRows(4, key -> key + 0.5);
+
+    private final BlockServers servers = new BlockServers();
+    private final BlockWriter writer = servers.createWriter();
+
+    @TempDir
+    Path directory;
+
+    private List<BlockStore> stores;
+
+    @BeforeEach
+    void startWorkers() {
+        stores = IntStream.range(0, 3)
+                .mapToObj(id -> servers.startWorker(directory.resolve("worker-" + id), 0))
+                .toList();
+    }
+
+    @AfterEach
+    void stopWorkers() {
+        servers.close();
+    }
+
+    @Test
+    void sparesReplaceFullUnresponsiveAndUnknownWorkers() {
+        servers.startWorker(directory.resolve("full"), 1);
+        servers.startServer(new BlockServiceGrpc.BlockServiceImplBase() {
+            @Override
+            public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {}
+        });
+
+        WrittenBlock written = writer.write(ROWS, 0, createTarget(ID, List.of(0, 3, 4), 0, 99, 1, 2));
+
+        assertThat(written.getReplicaWorkerIdsList()).containsExactly(0, 1, 2);
+        assertThat(written.getRowCount()).isEqualTo(4);
+        assertThat(BlockMessages.fromMessage(written.getKeyRange())).isEqualTo(new KeyRange(0, 3));
+        assertThat(stores).allMatch(store -> store.verify(ID) && store.getUsedBytes(0) == written.getByteCount());
+    }
+
+    @Test
+    void reportsFullDiskWhenSparesRunOut() {
+        servers.startWorker(directory.resolve("full"), 1);
+
+        assertFailsWith(ErrorCode.DISK_FULL, () -> writer.write(ROWS, 0, createTarget(ID, List.of(98), 3, 99)));
+    }
+
+    @Test
+    void copyReplacesCorruptReplicaAndSkipsCorruptSource() throws IOException {
+        writer.write(ROWS, 0, createTarget(ID, List.of(0, 1, 2)));
+        corruptFile(listFiles(directory.resolve("worker-0")).getFirst());
+        corruptFile(listFiles(directory.resolve("worker-1")).getFirst());
+
+        copyToFirstWorker(1, 2);
+
+        assertThat(readValues(stores.getFirst().open(ID))).containsExactly(0.5, 1.5, 2.5, 3.5);
+    }
+
+    @Test
+    void copyInvalidatesEarlierDeleteRequests() {
+        writer.write(ROWS, 0, createTarget(ID, List.of(0, 1)));
+        var stub = servers.createStub(0);
+        BlockIdList outdatedListing = stub.listBlocks(ListBlocksRequest.getDefaultInstance());
+        copyToFirstWorker(1);
+
+        stub.deleteBlocks(outdatedListing);
+        assertThat(stores.getFirst().listBlocks()).containsExactly(ID);
+
+        stub.deleteBlocks(stub.listBlocks(ListBlocksRequest.getDefaultInstance()));
+        assertThat(stores.getFirst().listBlocks()).isEmpty();
+    }
+
+    @Test
+    void compactionMergesVisibleRowsOfLocalAndRemoteBlocks() {
+        BlockId remoteId = new BlockId(2, 0);
+        BlockId mergedId = new BlockId(3, 0);
+        writer.write(ROWS, 0, createTarget(ID, List.of(0)));
+        writer.write(createRows(3, key -> key + 10.0), 0, createTarget(remoteId, List.of(1)));
+
+        WrittenBlock merged = servers.createStub(0)
+                .compactBlocks(CompactBlocksRequest.newBuilder()
+                        .addSources(createSource(ID, KeyRangeSet.of(new KeyRange(1, 2))))
+                        .addSources(createSource(remoteId, KeyRangeSet.EMPTY).addWorkerIds(1))
+                        .setTarget(createTarget(mergedId, List.of(0, 2)))
+                        .build());
+
+        assertThat(merged.getRowCount()).isEqualTo(5);
+        assertThat(readValues(stores.get(2).open(mergedId))).containsExactly(0.5, 10, 11, 12, 3.5);
+        assertThat(stores.getFirst().listBlocks()).containsExactly(ID, mergedId);
+    }
+
+    @Test
+    void compactionOfDeletedRowsWritesNoBlock() {
+        writer.write(ROWS, 0, createTarget(ID, List.of(0)));
+
+        WrittenBlock merged = servers.createStub(0)
+                .compactBlocks(CompactBlocksRequest.newBuilder()
+                        .addSources(createSource(ID, KeyRangeSet.ALL))
+                        .setTarget(createTarget(new BlockId(3, 0), List.of(1)))
+                        .build());
+
+        assertThat(merged.getRowCount()).isZero();
+        assertThat(stores.get(1).listBlocks()).isEmpty();
+    }
+
+    private static CompactionSource.Builder createSource(BlockId id, KeyRangeSet deletedKeys) {
+        return CompactionSource.newBuilder().setBlock(BlockMessages.toVisibleBlock(id, deletedKeys));
+    }
+
+    private void copyToFirstWorker(Integer... sourceWorkerIds) {
+        servers.createStub(0)
+                .copyBlock(CopyBlockRequest.newBuilder()
+                        .setId(BlockMessages.toMessage(ID))
+                        .addAllSourceWorkerIds(List.of(sourceWorkerIds))
+                        .build());
+    }
+}

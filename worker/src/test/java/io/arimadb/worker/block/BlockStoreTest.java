@@ -1,0 +1,207 @@
+package io.arimadb.worker.block;
+
+import static io.arimadb.worker.block.TestBlocks.MAPPED_ROW_COUNT;
+import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
+import static io.arimadb.worker.block.TestBlocks.corruptFile;
+import static io.arimadb.worker.block.TestBlocks.encodeBlock;
+import static io.arimadb.worker.block.TestBlocks.listFiles;
+import static io.arimadb.worker.block.TestBlocks.readValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.block.Block;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockStoreTest {
+    private static final BlockId ID = new BlockId(-1, 0);
+    private static final BlockId SMALL_ID = new BlockId(5, 1);
+    private static final byte[] BYTES = encodeBlock(ID, MAPPED_ROW_COUNT);
+    private static final byte[] SMALL_BYTES = encodeBlock(SMALL_ID, 2);
+    private static final double[] VALUES = readValues(Block.wrap(BYTES));
+
+    @TempDir
+    Path directory;
+
+    private BlockStore store;
+    private Path blockPath;
+
+    @BeforeEach
+    void writeBlock() throws IOException {
+        store = openStore(0);
+        store.write(BYTES);
+        blockPath = listFiles(directory).getFirst();
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void restartKeepsBlocksAndRemovesUnfinishedWritesAndDuplicates() throws IOException {
+        store.write(SMALL_BYTES);
+        Files.write(blockPath.resolveSibling(new BlockId(9, 9) + ".tmp"), new byte[10]);
+        Files.copy(blockPath, directory.resolve("segment-1/blocks").resolve(blockPath.getFileName()));
+
+        store = openStore(0);
+
+        assertThat(store.listBlocks()).containsExactly(ID, SMALL_ID);
+        assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+        assertThat(readValues(store.open(SMALL_ID))).containsExactly(0, 1);
+        assertThat(store.getUsedBytes(0)).isEqualTo(BYTES.length);
+        assertThat(store.getUsedBytes(1)).isEqualTo(SMALL_BYTES.length);
+        assertThat(listFiles(directory)).hasSize(2);
+    }
+
+    @Test
+    void writeIsIdempotentAndNeverReplacesIntactRows() throws IOException {
+        store.write(BYTES);
+        assertThatThrownBy(() -> store.write(encodeBlock(ID, 3))).hasMessageContaining("different contents");
+
+        assertThat(listFiles(directory)).containsExactly(blockPath);
+        assertThat(blockPath).hasBinaryContent(BYTES);
+    }
+
+    @Test
+    void rejectsCorruptBytes() {
+        byte[] corrupted = SMALL_BYTES.clone();
+        corrupted[corrupted.length - 1]++;
+
+        assertFailsWith(ErrorCode.DATA_CORRUPTED, () -> store.write(corrupted));
+        assertThat(store.listBlocks()).containsExactly(ID);
+    }
+
+    @Test
+    void diskBudgetRejectsWritesUntilSpaceIsFreed() {
+        store = openStore(BYTES.length);
+
+        assertFailsWith(ErrorCode.DISK_FULL, () -> store.write(SMALL_BYTES));
+        assertThat(store.getBudgetBytes()).isEqualTo(BYTES.length);
+        assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+
+        store.delete(ID);
+        store.write(SMALL_BYTES);
+        assertThat(store.listBlocks()).containsExactly(SMALL_ID);
+    }
+
+    @Test
+    void fullFileSystemLeavesNoPartialBlock() throws IOException {
+        Path fullDevice = Path.of("/dev/full");
+        assumeTrue(Files.isWritable(fullDevice));
+        Files.createSymbolicLink(directory.resolve("segment-1/blocks/" + SMALL_ID + ".tmp"), fullDevice);
+
+        assertFailsWith(ErrorCode.DISK_FULL, () -> store.write(SMALL_BYTES));
+        assertThat(directory.resolve("segment-1/blocks")).isEmptyDirectory();
+        assertThat(store.getUsedBytes(1)).isZero();
+        assertThat(store.listBlocks()).containsExactly(ID);
+    }
+
+    @Test
+    void corruptPageQuarantinesTheFileUntilItIsRewritten() throws IOException {
+        Block block = store.open(ID);
+        corruptFile(blockPath);
+
+        assertFailsWith(ErrorCode.DATA_CORRUPTED, () -> readValues(block));
+        assertBlockLost();
+        assertThat(listFiles(directory)).containsExactly(blockPath.resolveSibling(ID + ".corrupt"));
+
+        store.write(BYTES);
+        assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+        assertThat(listFiles(directory)).containsExactly(blockPath);
+    }
+
+    @Test
+    void detectsTruncationOfMappedFile() throws IOException {
+        Block block = store.open(ID);
+        Files.write(blockPath, new byte[0]);
+
+        assertFailsWith(ErrorCode.DATA_CORRUPTED, () -> readValues(block));
+        assertBlockLost();
+    }
+
+    @Test
+    void detectsFileOfAnotherBlock() throws IOException {
+        Files.write(blockPath, SMALL_BYTES);
+
+        assertFailsWith(ErrorCode.DATA_CORRUPTED, () -> store.open(ID));
+        assertBlockLost();
+    }
+
+    @Test
+    void detectsMissingFile() throws IOException {
+        Files.delete(blockPath);
+
+        assertFailsWith(ErrorCode.UNAVAILABLE, () -> store.open(ID));
+        assertBlockLost();
+    }
+
+    @Test
+    void scrubberFindsDamageToOpenBlocks() throws IOException {
+        store.write(SMALL_BYTES);
+        store.listBlocks().forEach(store::open);
+        Files.delete(blockPath);
+        corruptFile(listFiles(directory).getFirst());
+
+        try (var _ = new BlockScrubber(store, Duration.ofMillis(1))) {
+            await().atMost(Duration.ofMinutes(2)).until(() -> store.getLostBlockCount() == 2);
+        }
+        assertThat(store.listBlocks()).isEmpty();
+    }
+
+    @Test
+    void interruptionAffectsOnlyTheInterruptedCall() {
+        Thread.currentThread().interrupt();
+        assertFailsWith(ErrorCode.QUERY_CANCELED, () -> store.open(ID));
+        assertThat(Thread.interrupted()).isTrue();
+
+        Block block = store.open(ID);
+        Thread.currentThread().interrupt();
+        double[] values = readValues(block);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(values).isEqualTo(VALUES);
+    }
+
+    @Test
+    void readDuringDeletionIsCorrectOrUnavailable() {
+        CompletableFuture<Void> rewrites = CompletableFuture.runAsync(() -> {
+            for (int iteration = 0; iteration < 50; iteration++) {
+                store.delete(ID);
+                store.write(BYTES);
+            }
+        });
+        while (!rewrites.isDone()) {
+            try {
+                assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+            } catch (ArimadbException e) {
+                assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+            }
+        }
+        rewrites.join();
+
+        assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+        assertThat(store.getLostBlockCount()).isZero();
+    }
+
+    private void assertBlockLost() {
+        assertThat(store.listBlocks()).isEmpty();
+        assertThat(store.getLostBlockCount()).isOne();
+    }
+
+    private BlockStore openStore(long diskBudgetBytes) {
+        return new BlockStore(List.of(directory.resolve("segment-0"), directory.resolve("segment-1")), diskBudgetBytes);
+    }
+}
