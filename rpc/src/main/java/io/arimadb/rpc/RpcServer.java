@@ -12,6 +12,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,20 @@ public final class RpcServer implements AutoCloseable {
     /** Listens on {@code port}, or on any free port if it is 0. */
     public static RpcServer start(
             String bindHost, int port, @Nullable TlsFiles tls, List<? extends BindableService> services) {
+        return start(bindHost, port, tls, services, Transport.VIRTUAL_THREADS);
+    }
+
+    /** Runs the handlers on {@code executor}, for services that must answer while all carrier threads are busy. */
+    public static RpcServer start(
+            String bindHost,
+            int port,
+            @Nullable TlsFiles tls,
+            List<? extends BindableService> services,
+            Executor executor) {
         try {
             NettyServerBuilder builder = NettyServerBuilder.forAddress(
                             new InetSocketAddress(bindHost, port), createCredentials(tls))
-                    .executor(Transport.VIRTUAL_THREADS)
+                    .executor(executor)
                     .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                     .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)
                     .permitKeepAliveTime(1, TimeUnit.SECONDS)

@@ -118,7 +118,7 @@ public abstract class AbstractCatalog implements Catalog {
     }
 
     @CanIgnoreReturnValue
-    private long executeInSession(long epoch, CatalogCommand command) {
+    protected final long executeInSession(long epoch, CatalogCommand command) {
         CatalogRecord record = createRecord(epoch, command);
         try {
             appendRecord(record);

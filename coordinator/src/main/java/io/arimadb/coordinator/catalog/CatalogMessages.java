@@ -12,7 +12,6 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Converts between catalog values and their stored messages. */
 final class CatalogMessages {
@@ -35,8 +34,11 @@ final class CatalogMessages {
     static StoredSchema toMessage(TableSchema schema) {
         StoredSchema.Builder message = StoredSchema.newBuilder().setTimeColumnIndex(schema.timeColumnIndex());
         schema.columns()
-                .forEach(column -> message.addColumnNames(column.name())
-                        .addColumnTypes(column.type().name()));
+                .forEach(column -> message.addColumnsBuilder()
+                        .setName(column.name())
+                        .setTypeCode(column.type().getCode())
+                        .setNotNull(column.notNull())
+                        .setDeclaredNumeric(column.declaredNumeric()));
         return message.build();
     }
 
@@ -69,9 +71,12 @@ final class CatalogMessages {
     }
 
     static TableSchema toSchema(StoredSchema message) {
-        List<Column> columns = IntStream.range(0, message.getColumnNamesCount())
-                .mapToObj(index ->
-                        new Column(message.getColumnNames(index), ColumnType.valueOf(message.getColumnTypes(index))))
+        List<Column> columns = message.getColumnsList().stream()
+                .map(column -> new Column(
+                        column.getName(),
+                        ColumnType.fromCode(column.getTypeCode()),
+                        column.getNotNull(),
+                        column.getDeclaredNumeric()))
                 .toList();
         return new TableSchema(columns, message.getTimeColumnIndex());
     }

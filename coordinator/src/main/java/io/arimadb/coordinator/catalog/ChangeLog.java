@@ -23,12 +23,17 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     ChangeLog addRanges(long version, List<KeyRange> ranges) {
         PVector<Entry> extended =
                 entries.plusAll(Lists.transform(new KeyRangeSet(ranges).ranges(), range -> new Entry(version, range)));
-        long newBaseVersion = baseVersion;
-        while (extended.size() > MAX_ENTRY_COUNT) {
-            newBaseVersion = extended.get(0).version();
-            extended = extended.minus(0);
+        boolean isFull = extended.size() > MAX_ENTRY_COUNT;
+        return createTrimmed(
+                isFull ? extended.get(extended.size() - MAX_ENTRY_COUNT - 1).version() : baseVersion, extended);
+    }
+
+    static ChangeLog createTrimmed(long baseVersion, PVector<Entry> entries) {
+        PVector<Entry> trimmed = entries;
+        while (!trimmed.isEmpty() && trimmed.get(0).version() <= baseVersion) {
+            trimmed = trimmed.minus(0);
         }
-        return new ChangeLog(newBaseVersion, extended);
+        return new ChangeLog(baseVersion, trimmed);
     }
 
     KeyRangeSet getRangesChangedSince(long olderVersion) {

@@ -1,0 +1,53 @@
+package io.arimadb.coordinator;
+
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.raft.RaftCatalog;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.grpc.BindableService;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The composition root of a coordinator process. */
+public final class Coordinator implements AutoCloseable {
+    private final Deque<Runnable> closeActions = new ArrayDeque<>();
+    private final RaftCatalog catalog;
+
+    private Coordinator(CoordinatorConfig config) {
+        try {
+            RpcChannels channels = new RpcChannels(config.tls());
+            closeActions.push(channels::close);
+            catalog = RaftCatalog.start(config);
+            closeActions.push(catalog::close);
+            List<BindableService> services = new ArrayList<>();
+
+            closeActions.push(RpcServer.start(config.bindHost(), config.rpcPort(), config.tls(), services)::close);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Returns once the ports are bound. Calls on the services wait until the coordinator has joined its cluster. */
+    public static Coordinator start(CoordinatorConfig config) {
+        return new Coordinator(config);
+    }
+
+    /** Returns whether this coordinator has joined its cluster and knows a leader. */
+    public boolean isReady() {
+        return catalog.isReady();
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!closeActions.isEmpty()) {
+            closeActions.pop().run();
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.arimadb.coordinator.catalog;
+
+import com.google.common.collect.Maps;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.rpc.proto.StoredTable;
+import io.arimadb.rpc.proto.StoredWorker;
+import io.arimadb.storage.BlockId;
+import java.util.List;
+import org.pcollections.TreePMap;
+
+/** Converts a whole catalog state to and from the content of a snapshot file. */
+public final class CatalogCodec {
+    private CatalogCodec() {}
+
+    public static StoredCatalog encodeState(CatalogState state) {
+        StoredCatalog.Builder message = StoredCatalog.newBuilder()
+                .setLogIndex(state.logIndex)
+                .setClusterId(state.getClusterId())
+                .setReplicationFactor(state.getReplicationFactor())
+                .setLastTransactionId(state.transactions.lastId())
+                .setLastTableId(state.lastTableId)
+                .setLastSearchId(state.searches.lastSearchId())
+                .setLastFitId(state.searches.lastFitId());
+        state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
+        for (User user : state.getUsers()) {
+            message.addUsersBuilder()
+                    .setName(user.name())
+                    .setVerifier(user.verifier())
+                    .setAdministrator(user.isAdministrator());
+        }
+        state.getWorkers().forEach(worker -> message.addWorkers(CatalogMessages.toMessage(worker)));
+        for (OpenTransaction transaction : state.getOpenTransactions()) {
+            message.addTransactionsBuilder()
+                    .setId(transaction.id())
+                    .setCoordinatorId(transaction.coordinatorId())
+                    .addAllPinnedTableIds(transaction.pinnedTableIds());
+        }
+        TableCodec tableCodec = new TableCodec();
+        state.getPinnedSnapshots()
+                .forEach((searchId, table) ->
+                        message.addTables(tableCodec.encodeTable(table).setSearchId(searchId)));
+        state.getTables().forEach(table -> message.addTables(tableCodec.encodeTable(table)));
+        state.getAllReplicas().keySet().forEach(blockId -> message.addBlockLocations(encodeLocation(state, blockId)));
+        state.getSearches().forEach(search -> message.addSearches(encodeSearch(search)));
+        return message.build();
+    }
+
+    public static CatalogState decodeState(StoredCatalog message) {
+        StateBuilder state = new StateBuilder();
+        state.logIndex = message.getLogIndex();
+        state.settings = new ClusterSettings(message.getClusterId(), message.getReplicationFactor());
+        state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());
+        state.lastTableId = message.getLastTableId();
+        state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());
+        state.sessions = TreePMap.from(Maps.transformValues(message.getSessionsMap(), CatalogCodec::decodeSession));
+        for (CatalogCommand.ChangeUser user : message.getUsersList()) {
+            state.users = state.users.putUser(new User(user.getName(), user.getVerifier(), user.getAdministrator()));
+        }
+        for (StoredWorker worker : message.getWorkersList()) {
+            state.workers = state.workers.putWorker(CatalogMessages.toWorker(worker));
+        }
+        for (StoredCatalog.Transaction open : message.getTransactionsList()) {
+            state.transactions = state.transactions.putTransaction(
+                    new OpenTransaction(open.getId(), open.getCoordinatorId(), open.getPinnedTableIdsList()));
+        }
+        message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
+        message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));
+        addTables(state, message.getTablesList());
+        return new CatalogState(state);
+    }
+
+    private static StoredCatalog.Session encodeSession(Session session) {
+        return StoredCatalog.Session.newBuilder()
+                .setBootId(session.bootId())
+                .setFirstPendingSequence(session.firstPendingSequence())
+                .putAllOutcomes(session.outcomes())
+                .build();
+    }
+
+    private static Session decodeSession(StoredCatalog.Session message) {
+        return new Session(
+                message.getBootId(), message.getFirstPendingSequence(), TreePMap.from(message.getOutcomesMap()));
+    }
+
+    private static StoredCatalog.BlockLocation encodeLocation(CatalogState state, BlockId blockId) {
+        StoredCatalog.BlockLocation.Builder message = StoredCatalog.BlockLocation.newBuilder()
+                .setId(CatalogMessages.toMessage(blockId))
+                .addAllWorkerIds(state.getReplicas(blockId));
+        RetiredBlock retired = state.blocks.retired().get(blockId);
+        if (retired != null) {
+            message.setRetiredTableId(retired.tableId()).setLastTransactionId(retired.lastTransactionId());
+        }
+        return message.build();
+    }
+
+    private static BlockRegistry addLocation(BlockRegistry blocks, StoredCatalog.BlockLocation message) {
+        BlockId blockId = CatalogMessages.toBlockId(message.getId());
+        BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList());
+        return message.hasRetiredTableId()
+                ? extended.retireBlock(
+                        new RetiredBlock(blockId, message.getRetiredTableId(), message.getLastTransactionId()))
+                : extended;
+    }
+
+    private static StoredCatalog.Search encodeSearch(Search search) {
+        return StoredCatalog.Search.newBuilder()
+                .setId(search.id())
+                .setFirstFitId(search.firstFitId())
+                .setDefinition(search.definition())
+                .setSnapshotVersion(search.snapshotVersion())
+                .setSubmittedMicros(search.submittedMicros())
+                .addAllOutcomes(search.outcomesByFitId().values())
+                .build();
+    }
+
+    private static Search decodeSearch(StoredCatalog.Search message) {
+        return new Search(
+                message.getId(),
+                message.getFirstFitId(),
+                message.getDefinition(),
+                message.getSnapshotVersion(),
+                message.getSubmittedMicros(),
+                TreePMap.from(Maps.uniqueIndex(message.getOutcomesList(), FitOutcome::getFitId)));
+    }
+
+    private static void addTables(StateBuilder state, List<StoredTable> messages) {
+        TableCodec tableCodec = new TableCodec();
+        for (StoredTable message : messages) {
+            TableSnapshot table = tableCodec.decodeTable(message);
+            if (message.getSearchId() == 0) {
+                state.putTable(table);
+            } else {
+                state.searches = state.searches.pinSnapshot(message.getSearchId(), table);
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.arimadb.coordinator.catalog;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.arimadb.rpc.proto.StoredTable;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePVector;
+
+/**
+ * Encodes or decodes a sequence of table snapshots, oldest first. Each is a delta against its predecessor, so hundreds
+ * of searches that pin one large table cost one manifest, in the file and after loading.
+ */
+final class TableCodec {
+    private final Map<Long, TableSnapshot> predecessorsByTableId = new HashMap<>();
+
+    StoredTable.Builder encodeTable(TableSnapshot table) {
+        TableSnapshot predecessor = predecessorsByTableId.put(table.id(), table);
+        Set<BlockId> knownIds =
+                predecessor == null ? Set.of() : predecessor.blocksById().keySet();
+        long knownVersion = predecessor == null ? 0 : predecessor.version();
+        StoredTable.Builder message = StoredTable.newBuilder()
+                .setId(table.id())
+                .setName(table.name())
+                .setOwner(table.owner())
+                .setSchema(CatalogMessages.toMessage(table.schema()))
+                .setVersion(table.version())
+                .setChangeLogBaseVersion(table.changeLog().baseVersion());
+        table.getBlocks().stream()
+                .filter(block -> !knownIds.contains(block.id()))
+                .map(TableCodec::encodeBlock)
+                .forEach(message::addAddedBlocks);
+        Sets.difference(knownIds, table.blocksById().keySet())
+                .forEach(blockId -> message.addRemovedBlockIds(CatalogMessages.toMessage(blockId)));
+        table.tombstones()
+                .forEach(tombstone -> message.addTombstones(encodeRange(tombstone.range(), tombstone.commitOrder())));
+        for (ChangeLog.Entry change : table.changeLog().entries()) {
+            if (change.version() > knownVersion) {
+                message.addAddedChanges(encodeRange(change.range(), new CommitOrder(change.version(), 0)));
+            }
+        }
+        return message;
+    }
+
+    TableSnapshot decodeTable(StoredTable message) {
+        TableSnapshot base = predecessorsByTableId.computeIfAbsent(
+                message.getId(),
+                id -> TableSnapshot.createEmpty(
+                        id, message.getName(), message.getOwner(), CatalogMessages.toSchema(message.getSchema())));
+        PSortedMap<BlockId, BlockEntry> blocks = base.blocksById()
+                .minusAll(Lists.transform(message.getRemovedBlockIdsList(), CatalogMessages::toBlockId))
+                .plusAll(Maps.uniqueIndex(
+                        Lists.transform(message.getAddedBlocksList(), TableCodec::decodeBlock), BlockEntry::id));
+        List<Tombstone> tombstones = Lists.transform(
+                message.getTombstonesList(), range -> new Tombstone(decodeRange(range), decodeOrder(range)));
+        List<ChangeLog.Entry> changes = Lists.transform(
+                message.getAddedChangesList(), range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range)));
+        ChangeLog changeLog = ChangeLog.createTrimmed(
+                message.getChangeLogBaseVersion(), base.changeLog().entries().plusAll(changes));
+        TableSnapshot table = new TableSnapshot(
+                base.id(),
+                base.name(),
+                base.owner(),
+                base.schema(),
+                message.getVersion(),
+                blocks,
+                TreePVector.from(tombstones),
+                changeLog);
+        predecessorsByTableId.put(table.id(), table);
+        return table;
+    }
+
+    private static StoredTable.Block encodeBlock(BlockEntry block) {
+        return StoredTable.Block.newBuilder()
+                .setId(CatalogMessages.toMessage(block.id()))
+                .setRowCount(block.rowCount())
+                .setByteCount(block.byteCount())
+                .setRange(encodeRange(block.keyRange(), block.commitOrder()))
+                .build();
+    }
+
+    private static BlockEntry decodeBlock(StoredTable.Block message) {
+        return new BlockEntry(
+                CatalogMessages.toBlockId(message.getId()),
+                message.getRowCount(),
+                message.getByteCount(),
+                decodeRange(message.getRange()),
+                decodeOrder(message.getRange()));
+    }
+
+    private static StoredTable.OrderedRange encodeRange(KeyRange range, CommitOrder order) {
+        return StoredTable.OrderedRange.newBuilder()
+                .setRange(CatalogMessages.toMessage(range))
+                .setVersion(order.version())
+                .setStatementIndex(order.statementIndex())
+                .build();
+    }
+
+    private static KeyRange decodeRange(StoredTable.OrderedRange message) {
+        return CatalogMessages.toKeyRange(message.getRange());
+    }
+
+    private static CommitOrder decodeOrder(StoredTable.OrderedRange message) {
+        return new CommitOrder(message.getVersion(), message.getStatementIndex());
+    }
+}

@@ -1,0 +1,161 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a starting coordinator may take part in Raft. Raft assumes that a disk never forgets an entry or a vote,
+ * and an old copy of a disk looks like a restart, so every boot must be admitted.
+ *
+ * <pre>
+ * SURVEYING -> VOTING       nothing contradicts the disk, or no peer has a later log
+ * SURVEYING -> CATCHING_UP  the disk is empty or outdated, and the other voters have a leader and a majority
+ * CATCHING_UP -> VOTING     everything that was in the leader's log is committed here
+ * </pre>
+ */
+final class Admission {
+    /** How long a restart waits to hear from every peer before it settles for a majority. */
+    static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
+
+    enum Stage {
+        /** Neither sends nor accepts Raft messages. */
+        SURVEYING,
+        /** Accepts entries, but does not vote, campaign or confirm reads. */
+        CATCHING_UP,
+        VOTING
+    }
+
+    private final DiskHistoryStore history;
+    private final int coordinatorCount;
+    private final LongSupplier nanoClock;
+    private volatile Stage stage = Stage.SURVEYING;
+    private volatile long stageStartNanos;
+    /** The highest term of any surveyed node. A vote that the disk has forgotten was in no later term. */
+    private volatile long surveyedTerm;
+    /** The latest log of any surveyed node. It includes the committed entries that the disk has forgotten. */
+    private volatile TermIndex surveyedEntry = TermIndex.INITIAL_VALUE;
+
+    private CoordinatorStatus catchUpTarget = CoordinatorStatus.getDefaultInstance();
+
+    Admission(DiskHistoryStore history, int coordinatorCount, LongSupplier nanoClock) {
+        this.history = history;
+        this.coordinatorCount = coordinatorCount;
+        this.nanoClock = nanoClock;
+    }
+
+    /** Starts the survey timeout. */
+    void startSurvey() {
+        stageStartNanos = nanoClock.getAsLong();
+    }
+
+    Stage getStage() {
+        return stage;
+    }
+
+    /**
+     * Advances the stage. Only one thread calls this.
+     *
+     * @param peers the answers to one round of requests, whose histories are already merged
+     */
+    void updateStage(CoordinatorStatus local, List<CoordinatorStatus> peers) throws IOException {
+        switch (stage) {
+            case SURVEYING -> evaluateSurvey(local, peers);
+            case CATCHING_UP -> evaluateCatchUp(local, peers);
+            case VOTING -> {}
+        }
+    }
+
+    /** A deposed leader must not be helped to a majority by a node that has forgotten its vote for the successor. */
+    void checkLeader(long leaderTerm) {
+        if (stage == Stage.SURVEYING || leaderTerm < surveyedTerm) {
+            throw createRefusal("follow a leader of term " + leaderTerm);
+        }
+    }
+
+    /** Applies to this coordinator's own campaigns too, since a candidate votes for itself. */
+    void checkCandidate(RequestVoteRequestProto request) {
+        long candidateTerm = request.getCandidateTerm();
+        TermIndex candidateLastEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+        // The log bound expires, or the death of a peer with an uncommitted entry would block every election.
+        if (stage != Stage.VOTING
+                || (!request.getPreVote() && candidateTerm <= surveyedTerm)
+                || (candidateLastEntry.compareTo(surveyedEntry) < 0 && !hasStageTimedOut())) {
+            throw createRefusal("vote for this candidate of term " + candidateTerm);
+        }
+    }
+
+    private void evaluateSurvey(CoordinatorStatus local, List<CoordinatorStatus> peers) throws IOException {
+        for (CoordinatorStatus peer : peers) {
+            surveyedTerm = Math.max(surveyedTerm, peer.getTerm());
+            surveyedEntry = Collections.max(List.of(surveyedEntry, getLastEntry(peer)));
+        }
+        boolean hasAllPeers = peers.size() + 1 == coordinatorCount;
+        if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
+            if (hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut())) {
+                admitVoter();
+            }
+        } else if (hasAllPeers
+                && getLastEntry(local).compareTo(surveyedEntry) >= 0
+                && !history.hasLostEntries(local.getLastEntryIndex())) {
+            admitVoter();
+        } else if (updateCatchUpTarget(peers)) {
+            LOGGER.info(
+                    "The catalog is empty or outdated; catching up from log index {} to {} before voting",
+                    local.getLastEntryIndex(),
+                    catchUpTarget.getLastEntryIndex());
+            stage = Stage.CATCHING_UP;
+        }
+    }
+
+    private void evaluateCatchUp(CoordinatorStatus local, List<CoordinatorStatus> peers) throws IOException {
+        updateCatchUpTarget(peers);
+        if (local.getCommitIndex() >= catchUpTarget.getLastEntryIndex()) {
+            LOGGER.info("The catalog has caught up to log index {}", local.getCommitIndex());
+            admitVoter();
+        }
+    }
+
+    /** The target is fixed within a term, so that a stream of writes cannot keep it out of reach. */
+    @CanIgnoreReturnValue
+    private boolean updateCatchUpTarget(List<CoordinatorStatus> peers) {
+        Optional<CoordinatorStatus> newLeader = Quorum.findConfirmedLeader(peers, coordinatorCount)
+                .filter(leader -> leader.getTerm() > catchUpTarget.getTerm());
+        catchUpTarget = newLeader.orElse(catchUpTarget);
+        return newLeader.isPresent();
+    }
+
+    private void admitVoter() throws IOException {
+        history.recordAdmission();
+        history.saveChanges();
+        stageStartNanos = nanoClock.getAsLong();
+        stage = Stage.VOTING;
+    }
+
+    private boolean hasStageTimedOut() {
+        return nanoClock.getAsLong() - stageStartNanos >= SURVEY_TIMEOUT.toNanos();
+    }
+
+    private ArimadbException createRefusal(String action) {
+        return new ArimadbException(
+                ErrorCode.UNAVAILABLE,
+                "a coordinator in stage %s that surveyed term %d cannot %s".formatted(stage, surveyedTerm, action));
+    }
+
+    private static TermIndex getLastEntry(CoordinatorStatus status) {
+        return TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
+    }
+}

@@ -1,0 +1,49 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/** The leader's view of one follower during one term, with the adjustments that Ratis's default appender lacks. */
+final class FollowerLink {
+    private final LogAppender appender;
+    private final long term;
+    private volatile long acknowledgedNextIndex;
+
+    FollowerLink(LogAppender appender) {
+        this.appender = appender;
+        term = appender.getServer().getInfo().getCurrentTerm();
+    }
+
+    /** Called on the appender's thread, before the appender handles {@code reply}. */
+    void recordReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        if (request.getLeaderTerm() != term) {
+            return;
+        }
+        FollowerInfo follower = appender.getFollower();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            acknowledgedNextIndex = reply.getNextIndex();
+            if (request.getLeaderCommit() < appender.getRaftLog().getLastCommittedIndex()) {
+                propagateCommitIndex();
+            }
+        } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && reply.getNextIndex() <= follower.getMatchIndex()) {
+            // The follower has lost entries that it acknowledged. This is the only call that lowers its match index.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        }
+    }
+
+    void recordKeepalive() {
+        appender.getFollower().updateLastRpcResponseTime();
+    }
+
+    /** A busy follower is skipped: its next entries carry the commit index, and heartbeats would displace them. */
+    void propagateCommitIndex() {
+        if (appender.isRunning()
+                && acknowledgedNextIndex >= appender.getRaftLog().getNextIndex()) {
+            appender.triggerHeartbeat();
+        }
+    }
+}

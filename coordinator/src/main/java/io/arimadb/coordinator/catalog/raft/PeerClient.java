@@ -1,0 +1,85 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.RaftServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** Calls to the other coordinators. Replies are handled on network threads, so busy virtual threads cannot delay them. */
+final class PeerClient implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+    private final CoordinatorConfig config;
+    private final RpcChannels channels;
+
+    PeerClient(CoordinatorConfig config) {
+        this.config = config;
+        channels = new RpcChannels(config.tls());
+    }
+
+    RaftServiceGrpc.RaftServiceFutureStub createStub(int coordinatorId, Duration timeout) {
+        return RaftServiceGrpc.newFutureStub(
+                        channels.getChannel(config.peers().get(coordinatorId).raftAddress()))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(timeout);
+    }
+
+    /** Sends the local status to every peer, and returns their replies by coordinator id. */
+    Map<Integer, ListenableFuture<CoordinatorStatus>> exchangeStatus(CoordinatorStatus local) {
+        List<Integer> peerIds = IntStream.range(0, config.peers().size())
+                .filter(id -> id != config.coordinatorId())
+                .boxed()
+                .toList();
+        return Maps.toMap(peerIds, id -> createStub(id, STATUS_TIMEOUT).exchangeStatus(local));
+    }
+
+    /**
+     * Finds, in one round trip, a log index that covers every acknowledged command. The future fails if the replies
+     * confirm no leader.
+     *
+     * <p>Ratis's linearizable read is not used: it confirms leadership only once per commit index, so an idle leader that
+     * was paused and deposed returns stale state.
+     */
+    CompletableFuture<Long> requestReadIndex(CoordinatorStatus local) {
+        CompletableFuture<Long> readIndex = new CompletableFuture<>();
+        List<ListenableFuture<CoordinatorStatus>> replies =
+                new ArrayList<>(exchangeStatus(local).values());
+        replies.add(Futures.immediateFuture(local));
+        replies.forEach(
+                reply -> reply.addListener(() -> evaluateReplies(replies, readIndex), MoreExecutors.directExecutor()));
+        return readIndex;
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+    }
+
+    private static void evaluateReplies(
+            List<ListenableFuture<CoordinatorStatus>> replies, CompletableFuture<Long> readIndex) {
+        boolean isLastReply = replies.stream().allMatch(Future::isDone);
+        List<CoordinatorStatus> statuses = replies.stream()
+                .filter(reply -> reply.state() == Future.State.SUCCESS)
+                .map(Future::resultNow)
+                .toList();
+        Quorum.findConfirmedLeader(statuses, replies.size())
+                .ifPresent(leader -> readIndex.complete(leader.getCommitIndex()));
+        if (isLastReply && !readIndex.isDone()) {
+            readIndex.completeExceptionally(
+                    new ArimadbException(ErrorCode.UNAVAILABLE, "no majority confirms a leader"));
+        }
+    }
+}

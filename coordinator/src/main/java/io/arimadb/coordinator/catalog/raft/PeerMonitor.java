@@ -1,0 +1,96 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A background thread that exchanges statuses with the peers, drives {@link Admission} and saves the disk history. */
+final class PeerMonitor implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
+    private static final Duration ADMISSION_INTERVAL = Duration.ofMillis(100);
+    private static final Duration VOTER_INTERVAL = Duration.ofSeconds(1);
+    private static final double WARNINGS_PER_SECOND = 0.1;
+
+    private final RaftNode node;
+    private final PeerClient peers;
+    private final Set<Integer> unreachableIds = new HashSet<>();
+    private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("catalog-monitor").unstarted(this::runRounds);
+
+    PeerMonitor(RaftNode node, PeerClient peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    void start() {
+        warningLimiter.acquire();
+        thread.start();
+    }
+
+    @Override
+    public void close() {
+        closed.countDown();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void runRounds() {
+        Duration interval = Duration.ZERO;
+        while (!Uninterruptibles.awaitUninterruptibly(closed, interval)) {
+            interval = node.getAdmission().getStage() == Admission.Stage.VOTING ? VOTER_INTERVAL : ADMISSION_INTERVAL;
+            try {
+                runRound();
+            } catch (IOException | RuntimeException e) {
+                if (warningLimiter.tryAcquire()) {
+                    LOGGER.warn("The catalog monitor failed", e);
+                }
+            }
+        }
+    }
+
+    private void runRound() throws IOException {
+        node.restartIfStopped();
+        List<CoordinatorStatus> statuses = collectStatuses();
+        CoordinatorStatus local = node.getStatus();
+        node.getAdmission().updateStage(local, statuses);
+        node.saveHistory();
+        if (node.getAdmission().getStage() == Admission.Stage.SURVEYING && warningLimiter.tryAcquire()) {
+            LOGGER.warn(
+                    "Waiting for enough coordinators with intact catalogs: the local log ends at index {}, unreachable coordinators are {}",
+                    local.getLastEntryIndex(),
+                    unreachableIds);
+        }
+    }
+
+    private List<CoordinatorStatus> collectStatuses() throws IOException {
+        List<CoordinatorStatus> statuses = new ArrayList<>();
+        for (var reply : peers.exchangeStatus(node.getStatus()).entrySet()) {
+            int peerId = reply.getKey();
+            try {
+                CoordinatorStatus status = RpcCalls.call(reply.getValue()::get);
+                node.mergeHistory(status);
+                statuses.add(status);
+                if (unreachableIds.remove(peerId)) {
+                    LOGGER.info("Coordinator {} is reachable", peerId);
+                }
+            } catch (ArimadbException e) {
+                if (closed.getCount() > 0 && unreachableIds.add(peerId)) {
+                    LOGGER.info("Coordinator {} is unreachable: {}", peerId, e.getMessage());
+                }
+            }
+        }
+        return statuses;
+    }
+}

@@ -1,0 +1,31 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.util.List;
+import java.util.Optional;
+
+/** Majority rules over the statuses of distinct coordinators. */
+final class Quorum {
+    private Quorum() {}
+
+    static boolean isMajority(long count, int coordinatorCount) {
+        return count > coordinatorCount / 2;
+    }
+
+    /**
+     * Returns a leader whose commit index covers everything committed before the statuses were requested. A commit in a
+     * later term needs a majority in that term, which a majority of voters in no later term rules out.
+     */
+    static Optional<CoordinatorStatus> findConfirmedLeader(List<CoordinatorStatus> statuses, int coordinatorCount) {
+        return statuses.stream()
+                .filter(CoordinatorStatus::getLeader)
+                .filter(leader -> isMajority(countVotersUpToTerm(statuses, leader.getTerm()), coordinatorCount))
+                .findAny();
+    }
+
+    private static long countVotersUpToTerm(List<CoordinatorStatus> statuses, long term) {
+        return statuses.stream()
+                .filter(status -> status.getVoter() && status.getTerm() <= term)
+                .count();
+    }
+}

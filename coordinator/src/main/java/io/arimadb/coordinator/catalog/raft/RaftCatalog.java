@@ -1,0 +1,223 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.common.base.Throwables;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.catalog.AbstractCatalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog, replicated by Raft. A command is sent to the leader, again after each failure or leader change, until its
+ * outcome appears in the local state. So a lost reply or a paused leader never decides what the caller is told.
+ */
+public final class RaftCatalog extends AbstractCatalog implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftCatalog.class);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+    /** How often a waiting call checks whether to retry. Success wakes it at once. */
+    private static final Duration RETRY_CHECK_INTERVAL = Duration.ofMillis(50);
+    /** How long an interrupted command still waits for its outcome. */
+    private static final Duration INTERRUPTED_TIMEOUT = Duration.ofSeconds(1);
+
+    private final CoordinatorConfig config;
+    private final Duration timeout;
+    private final PeerClient peers;
+    private final LeaderServices leaderServices = new LeaderServices();
+    private final RaftNode node;
+    private final PeerMonitor monitor;
+    private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
+    private volatile boolean closed;
+
+    private RaftCatalog(CoordinatorConfig config, Duration timeout) throws IOException {
+        super(config.coordinatorId());
+        this.config = config;
+        this.timeout = timeout;
+        peers = new PeerClient(config);
+        node = new RaftNode(config, peers, this::publishState, leaderServices::requestCheck);
+        monitor = new PeerMonitor(node, peers);
+    }
+
+    /** Opens the local log and returns. Joining the cluster continues in the background, and calls wait for it. */
+    public static RaftCatalog start(CoordinatorConfig config) {
+        return start(config, DEFAULT_TIMEOUT);
+    }
+
+    static RaftCatalog start(CoordinatorConfig config, Duration timeout) {
+        RaftCatalog catalog = RpcCalls.call(() -> new RaftCatalog(config, timeout));
+        try {
+            catalog.node.openLog();
+        } catch (IOException | RuntimeException e) {
+            catalog.close();
+            throw new ArimadbException(
+                    ErrorCode.IO_ERROR,
+                    "cannot open the catalog in %s: %s"
+                            .formatted(
+                                    config.dataDirectory(),
+                                    Throwables.getRootCause(e).getMessage()),
+                    e);
+        }
+        catalog.monitor.start();
+        Thread.ofPlatform().daemon().name("catalog-join").start(catalog::joinCluster);
+        return catalog;
+    }
+
+    /** Returns whether this coordinator has joined the cluster, is up to date and knows a leader. */
+    public boolean isReady() {
+        return joined.isDone() && getLeaderId().isPresent();
+    }
+
+    @Override
+    public CatalogState read() {
+        waitUntilJoined();
+        return readLatestState();
+    }
+
+    @Override
+    public long executeAsLeader(long epoch, CatalogCommand command) {
+        waitUntilJoined();
+        return executeInSession(epoch, command);
+    }
+
+    @Override
+    public void addLeaderService(LeaderService service) {
+        leaderServices.addService(service);
+    }
+
+    @Override
+    public OptionalInt getLeaderId() {
+        return node.getLeaderId();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        leaderServices.close();
+        peers.close();
+        monitor.close();
+        node.close();
+    }
+
+    CoordinatorStatus getStatus() {
+        return node.getStatus();
+    }
+
+    @Override
+    protected void appendRecord(CatalogRecord record) {
+        if (record.getSerializedSize() > RaftSettings.MAX_RECORD_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the catalog record has %d bytes and the limit is %d; use smaller transactions"
+                            .formatted(record.getSerializedSize(), RaftSettings.MAX_RECORD_BYTES));
+        }
+        RecordSender sender = new RecordSender(node, record);
+        CompletableFuture<CatalogState> applied = watchState(
+                state -> CatalogStateMachine.findOutcome(state, record).isPresent());
+        boolean isApplied = retryUntilDone(applied, sender::sendIfNeeded, timeout);
+        if (!isApplied && Thread.interrupted()) {
+            isApplied = retryUntilDone(applied, () -> {}, INTERRUPTED_TIMEOUT);
+            Thread.currentThread().interrupt();
+        }
+        applied.cancel(false);
+        if (!isApplied) {
+            ArimadbException cause = createWaitFailure();
+            throw sender.hasSent()
+                    ? new ArimadbException(
+                            ErrorCode.OUTCOME_UNKNOWN, "the change may or may not be committed: " + cause.getMessage())
+                    : cause;
+        }
+    }
+
+    private CatalogState readLatestState() {
+        ReadIndexRequest request = new ReadIndexRequest(node, peers);
+        if (retryUntilDone(request.getResult(), request::sendIfNeeded, timeout)) {
+            long readIndex = request.getResult().resultNow();
+            CatalogState state = waitUntil(candidate -> candidate.getLogIndex() >= readIndex, timeout);
+            if (state.getLogIndex() >= readIndex) {
+                return state;
+            }
+        }
+        throw createWaitFailure();
+    }
+
+    private void joinCluster() {
+        while (!closed && !joined.isDone()) {
+            Blocking.sleep(RETRY_CHECK_INTERVAL);
+            try {
+                if (node.getAdmission().getStage() == Admission.Stage.VOTING) {
+                    completeJoin();
+                }
+            } catch (ArimadbException e) {
+                LOGGER.info("Cannot join the cluster yet: {}", e.getMessage());
+            }
+        }
+    }
+
+    private void completeJoin() {
+        boolean isNewCluster = readLatestState().getClusterId().isEmpty();
+        startSession();
+        if (isNewCluster) {
+            executeInSession(
+                    0,
+                    CatalogCommands.createCluster(
+                            UUID.randomUUID().toString(), config.replicationFactor(), config.administratorVerifier()));
+        }
+        LOGGER.info(
+                "Joined cluster {} at log index {}",
+                getLocalState().getClusterId(),
+                getLocalState().getLogIndex());
+        joined.complete(true);
+        leaderServices.start(node::getLeaderEpoch);
+    }
+
+    private void waitUntilJoined() {
+        if (!retryUntilDone(joined, () -> {}, timeout)) {
+            throw createWaitFailure();
+        }
+    }
+
+    /** Runs {@code attempt} at intervals until {@code result} is done. Gives up on timeout, interruption or shutdown. */
+    private boolean retryUntilDone(Future<?> result, Runnable attempt, Duration retryTimeout) {
+        long startNanos = System.nanoTime();
+        while (!result.isDone() && !closed && System.nanoTime() - startNanos < retryTimeout.toNanos()) {
+            attempt.run();
+            try {
+                result.get(RETRY_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException | ExecutionException _) {
+                // The loop condition decides whether to go on.
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                break;
+            }
+        }
+        return result.isDone();
+    }
+
+    private ArimadbException createWaitFailure() {
+        if (Thread.currentThread().isInterrupted()) {
+            return Blocking.toCanceled(new InterruptedException());
+        }
+        String reason = closed
+                ? "is shutting down"
+                : "could not reach a leader and a majority of the %d coordinators within %d s"
+                        .formatted(config.peers().size(), timeout.toSeconds());
+        return new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d %s".formatted(getCoordinatorId(), reason));
+    }
+}

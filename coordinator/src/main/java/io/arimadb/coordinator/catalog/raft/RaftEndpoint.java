@@ -1,0 +1,101 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.protobuf.ByteString;
+import io.arimadb.common.Blocking;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.RaftServiceGrpc;
+import io.arimadb.rpc.proto.RatisMessage;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedFunction;
+
+/** Receives the other coordinators' messages, and passes those that {@link Admission} allows to Ratis. */
+final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
+    private final RaftNode node;
+    private final DiskHistoryStore history;
+    private final Admission admission;
+
+    RaftEndpoint(RaftNode node, DiskHistoryStore history, Admission admission) {
+        this.node = node;
+        this.history = history;
+        this.admission = admission;
+    }
+
+    @Override
+    public void requestVote(RatisMessage message, StreamObserver<RatisMessage> observer) {
+        respondFromRatis(message, observer, content -> {
+            RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
+            admission.checkCandidate(request);
+            RequestVoteReplyProto reply = node.getDivision().getRaftServer().requestVote(request);
+            if (!request.getPreVote()) {
+                // Ratis renames the file that holds the vote, but does not sync its directory.
+                MessageFile.syncPath(getStorageDirectory().getCurrentDir().toPath());
+            }
+            return reply;
+        });
+    }
+
+    @Override
+    public void appendEntries(RatisMessage message, StreamObserver<RatisMessage> observer) {
+        respondFromRatis(message, observer, content -> {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
+            admission.checkLeader(request.getLeaderTerm());
+            return node.getDivision().getRaftServer().appendEntries(request);
+        });
+    }
+
+    @Override
+    public void installSnapshot(RatisMessage message, StreamObserver<RatisMessage> observer) {
+        respondFromRatis(message, observer, content -> {
+            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
+            admission.checkLeader(request.getLeaderTerm());
+            MessageLite reply = node.getDivision().getRaftServer().installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) {
+                // Ratis acknowledges a snapshot without syncing it.
+                MessageFile.syncEntries(
+                        getStorageDirectory().getStateMachineDir().toPath());
+                MessageFile.syncPath(getStorageDirectory().getRoot().toPath());
+            }
+            return reply;
+        });
+    }
+
+    @Override
+    public void appendRecord(CatalogRecord record, StreamObserver<Acknowledgement> observer) {
+        RpcCalls.respond(observer, () -> Blocking.await(node.appendLocally(record)));
+    }
+
+    @Override
+    public void exchangeStatus(CoordinatorStatus sender, StreamObserver<CoordinatorStatus> observer) {
+        RpcCalls.respond(observer, () -> {
+            node.mergeHistory(sender);
+            return node.getStatus();
+        });
+    }
+
+    private RaftStorageDirectory getStorageDirectory() {
+        return node.getDivision().getRaftStorage().getStorageDir();
+    }
+
+    private void respondFromRatis(
+            RatisMessage request,
+            StreamObserver<RatisMessage> observer,
+            CheckedFunction<byte[], MessageLite, IOException> handler) {
+        RpcCalls.respond(observer, () -> {
+            history.checkClusterId(request.getClusterId());
+            byte[] reply = handler.apply(request.getContent().toByteArray()).toByteArray();
+            return RatisMessage.newBuilder()
+                    .setContent(ByteString.copyFrom(reply))
+                    .build();
+        });
+    }
+}

@@ -1,0 +1,63 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis configuration. */
+final class RaftSettings {
+    static final int MAX_RECORD_BYTES = 4_000_000;
+    static final int SNAPSHOT_INTERVAL_ENTRIES = 10_000;
+    static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(600);
+    static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
+
+    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1000);
+
+    private RaftSettings() {}
+
+    static RaftProperties createProperties(Path storageDirectory) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+        RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
+        configureElections(properties);
+        configureLog(properties);
+        return properties;
+    }
+
+    private static void configureElections(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(MAX_ELECTION_TIMEOUT));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(Duration.ofMillis(50)));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(Duration.ofMillis(200)));
+        RaftServerConfigKeys.Rpc.setSleepTime(properties, toTimeDuration(Duration.ofMillis(100)));
+        // A leader that lost its majority may have the only log that can win, so it must campaign again soon.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, toTimeDuration(MAX_ELECTION_TIMEOUT.multipliedBy(2)));
+        // By default, Ratis shuts down for good after a pause of one minute.
+        RaftServerConfigKeys.setCloseThreshold(properties, toTimeDuration(Duration.ofDays(365)));
+    }
+
+    private static void configureLog(RaftProperties properties) {
+        // Logging the commit index doubles the fsyncs, and a restarted node waits for a leader anyway.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.ONE_MB);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.ONE_MB);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenRemoveEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    }
+
+    private static TimeDuration toTimeDuration(Duration duration) {
+        return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

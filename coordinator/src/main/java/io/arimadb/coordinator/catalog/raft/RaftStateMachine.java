@@ -1,0 +1,192 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.rpc.proto.CatalogRecord;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds committed entries to {@link CatalogStateMachine}, and writes and loads its snapshots. */
+final class RaftStateMachine extends BaseStateMachine {
+    private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(10);
+
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final Path temporarySnapshotFile;
+    private final Consumer<CatalogState> stateListener;
+    private final Runnable roleListener;
+    private volatile CatalogState state = CatalogState.EMPTY;
+    private @Nullable Future<SingleFileSnapshotInfo> pendingSnapshot;
+
+    RaftStateMachine(Path temporarySnapshotFile, Consumer<CatalogState> stateListener, Runnable roleListener) {
+        this.temporarySnapshotFile = temporarySnapshotFile;
+        this.stateListener = stateListener;
+        this.roleListener = roleListener;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        reinitialize();
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    /** Ratis pauses the state machine while it replaces the snapshot directory with the leader's snapshot. */
+    @Override
+    public synchronized void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        try {
+            applyRecord(
+                    CatalogRecord.parseFrom(
+                            entry.getStateMachineLogEntry().getLogData().toByteArray()),
+                    entry.getTerm(),
+                    entry.getIndex());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Ratis's own entries advance the state's log index too, since reads wait for that index. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        applyRecord(CatalogRecord.getDefaultInstance(), term, index);
+    }
+
+    /**
+     * Writes the immutable state in the background, so that commits continue. Ratis calls this after each batch of
+     * entries until it returns an index.
+     */
+    @Override
+    public synchronized long takeSnapshot() throws IOException {
+        if (pendingSnapshot == null) {
+            CatalogState snapshotState = state;
+            TermIndex position = getLastAppliedTermIndex();
+            pendingSnapshot = Futures.submit(
+                    () -> writeSnapshot(snapshotState, position),
+                    task -> Thread.ofPlatform()
+                            .daemon()
+                            .name("catalog-snapshot")
+                            .start(task));
+        }
+        Future<SingleFileSnapshotInfo> snapshot = pendingSnapshot;
+        if (!snapshot.isDone()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        pendingSnapshot = null;
+        return publishSnapshot(requireNonNull(Futures.getChecked(snapshot, IOException.class)));
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
+        roleListener.run();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        roleListener.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        roleListener.run();
+    }
+
+    private void applyRecord(CatalogRecord record, long term, long index) {
+        setState(CatalogStateMachine.applyRecord(state, record, term, index), TermIndex.valueOf(term, index));
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot != null) {
+            setState(
+                    CatalogCodec.decodeState(
+                            MessageFile.SNAPSHOT.readMessage(snapshot.getFile().getPath())),
+                    snapshot.getTermIndex());
+        }
+    }
+
+    private void setState(CatalogState newState, TermIndex position) {
+        state = newState;
+        setLastAppliedTermIndex(position);
+        stateListener.accept(newState);
+    }
+
+    private SingleFileSnapshotInfo writeSnapshot(CatalogState snapshotState, TermIndex position) throws IOException {
+        try {
+            MessageFile.SNAPSHOT.writeMessage(temporarySnapshotFile, CatalogCodec.encodeState(snapshotState));
+        } catch (IOException e) {
+            Files.deleteIfExists(temporarySnapshotFile);
+            Blocking.sleep(SNAPSHOT_RETRY_DELAY);
+            throw e;
+        }
+        return new SingleFileSnapshotInfo(
+                new FileInfo(temporarySnapshotFile, MD5FileUtil.computeMd5ForFile(temporarySnapshotFile.toFile())),
+                position);
+    }
+
+    private long publishSnapshot(SingleFileSnapshotInfo written) throws IOException {
+        SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
+        boolean isSuperseded = getLifeCycleState() != LifeCycle.State.RUNNING
+                || (latest != null && latest.getIndex() >= written.getIndex());
+        if (isSuperseded) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        File file = storage.getSnapshotFile(written.getTerm(), written.getIndex());
+        MD5Hash digest = written.getFile().getFileDigest();
+        MD5FileUtil.saveMD5File(file, digest);
+        MessageFile.publishFile(temporarySnapshotFile, file.toPath());
+        return storage.updateLatestSnapshot(
+                        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), written.getTermIndex()))
+                .getIndex();
+    }
+}

@@ -1,0 +1,210 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.rpc.proto.RaftServiceGrpc;
+import io.arimadb.rpc.proto.RatisMessage;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Sends Ratis's messages over the cluster's own gRPC transport, which gives them its TLS, keepalive and fast reconnect,
+ * and lets {@link Admission} hold back votes. {@link RaftEndpoint} receives them.
+ */
+final class RaftTransport implements RaftServerRpc, ServerFactory {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    private final CoordinatorConfig config;
+    private final PeerClient peers;
+    private final DiskHistoryStore history;
+    private final Admission admission;
+    private final Map<RaftPeerId, FollowerLink> links = new ConcurrentHashMap<>();
+
+    /** Ratis instantiates this class by name, and takes the transport from the server's parameters. */
+    public static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(name(), RaftTransport.class);
+        }
+    }
+
+    RaftTransport(CoordinatorConfig config, PeerClient peers, DiskHistoryStore history, Admission admission) {
+        this.config = config;
+        this.peers = peers;
+        this.history = history;
+        this.admission = admission;
+    }
+
+    Parameters createParameters() {
+        Parameters parameters = new Parameters();
+        parameters.put(getRpcType().name(), this, RaftTransport.class);
+        return parameters;
+    }
+
+    /** Tells idle followers of a new commit index now, instead of with the next heartbeat. */
+    void propagateCommitIndex() {
+        links.values().forEach(FollowerLink::propagateCommitIndex);
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        try {
+            admission.checkCandidate(request);
+        } catch (ArimadbException e) {
+            throw new IOException(e);
+        }
+        return RequestVoteReplyProto.parseFrom(
+                waitForReply(createStub(request.getServerRequest()).requestVote(wrapRequest(request)), () -> {}));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        FollowerLink link = requireNonNull(
+                links.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                waitForReply(sendEntries(request), () -> sendKeepalive(request, link)));
+        link.recordReply(request, reply);
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        try {
+            return InstallSnapshotReplyProto.parseFrom(waitForReply(
+                    createStub(request.getServerRequest()).installSnapshot(wrapRequest(request)), () -> {}));
+        } catch (IOException e) {
+            // Ratis retries a snapshot without any delay.
+            Uninterruptibles.sleepUninterruptibly(RaftSettings.HEARTBEAT_INTERVAL);
+            throw e;
+        }
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("coordinators do not transfer leadership");
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
+        links.put(follower.getId(), new FollowerLink(appender));
+        return appender;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return new InetSocketAddress(config.raftPort());
+    }
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> addedPeers) {}
+
+    @Override
+    public void handleException(RaftPeerId serverId, Exception exception, boolean reconnect) {}
+
+    @Override
+    public void close() {}
+
+    private ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request) {
+        return createStub(request.getServerRequest()).appendEntries(wrapRequest(request));
+    }
+
+    /** Ratis sends one request at a time, so a slow fsync on the followers would otherwise look like a lost majority. */
+    private void sendKeepalive(AppendEntriesRequestProto pending, FollowerLink link) {
+        ListenableFuture<RatisMessage> reply = sendEntries(pending.toBuilder()
+                .clearEntries()
+                .clearPreviousLog()
+                .setLeaderCommit(-1)
+                .build());
+        reply.addListener(
+                () -> {
+                    if (reply.state() == Future.State.SUCCESS) {
+                        link.recordKeepalive();
+                    }
+                },
+                MoreExecutors.directExecutor());
+    }
+
+    private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header) {
+        return peers.createStub(Integer.parseInt(header.getReplyId().toStringUtf8()), REQUEST_TIMEOUT);
+    }
+
+    private RatisMessage wrapRequest(MessageLite request) {
+        return RatisMessage.newBuilder()
+                .setContent(ByteString.copyFrom(request.toByteArray()))
+                .setClusterId(history.getHistory().getClusterId())
+                .build();
+    }
+
+    private static byte[] waitForReply(Future<RatisMessage> reply, Runnable delayListener) throws IOException {
+        while (true) {
+            try {
+                return reply.get(RaftSettings.HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                        .getContent()
+                        .toByteArray();
+            } catch (TimeoutException e) {
+                delayListener.run();
+            } catch (ExecutionException e) {
+                throw new IOException(e.getCause());
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        }
+    }
+}

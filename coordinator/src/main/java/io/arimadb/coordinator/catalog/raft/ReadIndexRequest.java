@@ -1,0 +1,33 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** The attempts to find the log index for one read. Any of them may supply it, since all start after the read does. */
+final class ReadIndexRequest {
+    /** An attempt that waits for a paused peer is overtaken by a new one after this delay. */
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+
+    private final RaftNode node;
+    private final PeerClient peers;
+    private final CompletableFuture<Long> result = new CompletableFuture<>();
+    private Future<?> attempt = CompletableFuture.completedFuture(null);
+    private long attemptStartNanos;
+
+    ReadIndexRequest(RaftNode node, PeerClient peers) {
+        this.node = node;
+        this.peers = peers;
+    }
+
+    void sendIfNeeded() {
+        if (attempt.isDone() || System.nanoTime() - attemptStartNanos > HEDGE_DELAY.toNanos()) {
+            attemptStartNanos = System.nanoTime();
+            attempt = peers.requestReadIndex(node.getStatus()).thenAccept(result::complete);
+        }
+    }
+
+    Future<Long> getResult() {
+        return result;
+    }
+}

@@ -1,0 +1,156 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Raft catalogs in one JVM, on real sockets and directories, with a pausable link for each direction of calls. */
+final class CatalogCluster implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final String HOST = "127.0.0.1";
+
+    private final Path directory;
+    private final RaftCatalog[] catalogs;
+    private final int[] ports;
+    private final PausableLink[][] links;
+
+    CatalogCluster(Path directory, int coordinatorCount) throws IOException {
+        this.directory = directory;
+        catalogs = new RaftCatalog[coordinatorCount];
+        // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+        ports = new Random()
+                .ints(28_000, 32_000)
+                .distinct()
+                .filter(CatalogCluster::isPortFree)
+                .limit(coordinatorCount)
+                .toArray();
+        links = new PausableLink[coordinatorCount][coordinatorCount];
+        for (PausableLink[] outgoing : links) {
+            for (int id = 0; id < coordinatorCount; id++) {
+                outgoing[id] = new PausableLink(ports[id]);
+            }
+        }
+        startNodes(IntStream.range(0, coordinatorCount).toArray());
+        Arrays.stream(catalogs).forEach(RaftCatalog::read);
+    }
+
+    RaftCatalog getCatalog(int id) {
+        return catalogs[id];
+    }
+
+    Path getDataDirectory(int id) {
+        return directory.resolve("coordinator-" + id);
+    }
+
+    void startNodes(int... ids) {
+        for (int id : ids) {
+            List<CoordinatorConfig.Peer> peers = Arrays.stream(links[id])
+                    .map(link -> new NodeAddress(HOST, link.getPort()))
+                    .map(address -> new CoordinatorConfig.Peer(address, address))
+                    .toList();
+            catalogs[id] = RaftCatalog.start(
+                    new CoordinatorConfig(
+                            getDataDirectory(id), id, HOST, 0, ports[id], peers, 3, "verifier", TIMEOUT, null),
+                    TIMEOUT);
+        }
+    }
+
+    void stopNodes(int... ids) {
+        for (int id : ids) {
+            if (catalogs[id] != null) {
+                catalogs[id].close();
+                catalogs[id] = null;
+            }
+        }
+    }
+
+    int waitForLeader() {
+        return await().atMost(TIMEOUT)
+                .until(this::findLeader, Optional::isPresent)
+                .orElseThrow()
+                .getCoordinatorId();
+    }
+
+    Optional<CoordinatorStatus> findLeader() {
+        return Quorum.findConfirmedLeader(
+                Arrays.stream(catalogs)
+                        .filter(Objects::nonNull)
+                        .map(RaftCatalog::getStatus)
+                        .toList(),
+                catalogs.length);
+    }
+
+    void setOutgoingPaused(int id, boolean isPaused) {
+        Arrays.stream(links[id]).forEach(link -> link.setPaused(isPaused));
+    }
+
+    void setIsolated(int id, boolean isIsolated) {
+        setOutgoingPaused(id, isIsolated);
+        Arrays.stream(links).forEach(outgoing -> outgoing[id].setPaused(isIsolated));
+    }
+
+    void eraseDisk(int id) throws IOException {
+        MoreFiles.deleteRecursively(getDataDirectory(id), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    Map<Path, byte[]> copyDisk(int id) throws IOException {
+        Map<Path, byte[]> contents = new HashMap<>();
+        for (Path file : listFiles(id, "")) {
+            contents.put(file, Files.readAllBytes(file));
+        }
+        return contents;
+    }
+
+    void restoreDisk(int id, Map<Path, byte[]> contents) throws IOException {
+        eraseDisk(id);
+        for (var file : contents.entrySet()) {
+            MoreFiles.createParentDirectories(file.getKey());
+            Files.write(file.getKey(), file.getValue());
+        }
+    }
+
+    List<Path> listFiles(int id, String namePrefix) throws IOException {
+        try (Stream<Path> files = Files.walk(getDataDirectory(id))) {
+            return files.filter(file -> Files.isRegularFile(file)
+                            && file.getFileName().toString().startsWith(namePrefix))
+                    .toList();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopNodes(IntStream.range(0, catalogs.length).toArray());
+        for (PausableLink[] outgoing : links) {
+            for (PausableLink link : outgoing) {
+                link.close();
+            }
+        }
+    }
+
+    private static boolean isPortFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

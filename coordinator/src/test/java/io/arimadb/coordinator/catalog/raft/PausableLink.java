@@ -1,0 +1,60 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A loopback proxy for the calls from one coordinator to another. While paused, it delays all bytes. */
+final class PausableLink implements AutoCloseable {
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile boolean paused;
+
+    PausableLink(int targetPort) throws IOException {
+        var _ = threads.submit(() -> {
+            while (true) {
+                Socket client = listener.accept();
+                var _ = threads.submit(() -> forwardConnection(client, targetPort));
+            }
+        });
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
+    }
+
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
+    }
+
+    @Override
+    public void close() throws IOException {
+        threads.shutdownNow();
+        listener.close();
+    }
+
+    private Void forwardConnection(Socket client, int targetPort) throws Exception {
+        try (client;
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+            var _ = threads.submit(() -> copyBytes(server, client));
+            return copyBytes(client, server);
+        }
+    }
+
+    private Void copyBytes(Socket source, Socket target) throws Exception {
+        try (target) {
+            target.setTcpNoDelay(true);
+            byte[] buffer = new byte[1 << 16];
+            for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+                while (paused) {
+                    Thread.sleep(10);
+                }
+                target.getOutputStream().write(buffer, 0, count);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,115 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RaftCatalogTest extends RaftCatalogTestBase {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void everyReadSeesEarlierWritesAcrossRestartOfAll(int coordinatorCount) throws IOException {
+        startCluster(coordinatorCount);
+        int[] ids = IntStream.range(0, coordinatorCount).toArray();
+        for (int index = 0; index < 30; index++) {
+            createUser(index % coordinatorCount, "user" + index);
+            assertUserExists("user" + index, ids);
+        }
+        cluster.getCatalog(0).execute(CatalogCommands.beginTransaction());
+        String clusterId = cluster.getCatalog(0).read().getClusterId();
+
+        cluster.stopNodes(ids);
+        cluster.startNodes(ids);
+
+        assertUserExists("user29", ids);
+        assertThat(cluster.getCatalog(0).read().getClusterId()).isNotEmpty().isEqualTo(clusterId);
+        assertThat(cluster.getCatalog(0).read().getOpenTransactions()).isEmpty();
+    }
+
+    @Test
+    void commandsApplyExactlyOnceAcrossLeaderLoss() throws IOException {
+        startCluster(3);
+        int leaderId = cluster.waitForLeader();
+        Catalog follower = cluster.getCatalog((leaderId + 1) % 3);
+        List<CompletableFuture<List<Long>>> clients = Stream.generate(() ->
+                        startCall(() -> Stream.generate(() -> follower.execute(CatalogCommands.beginTransaction()))
+                                .limit(100)
+                                .toList()))
+                .limit(8)
+                .toList();
+        follower.waitUntil(state -> state.getOpenTransactions().size() > 100, CatalogCluster.TIMEOUT);
+
+        cluster.stopNodes(leaderId);
+
+        assertThat(clients.stream().flatMap(client -> client.join().stream()).sorted())
+                .isEqualTo(LongStream.rangeClosed(1, 800).boxed().toList());
+        assertThat(follower.read().getOpenTransactions()).hasSize(800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionedLeaderNeitherAnswersNorPublishes(boolean isOneWay) throws IOException {
+        startCluster(3);
+        CoordinatorStatus status = await().atMost(CatalogCluster.TIMEOUT)
+                .until(cluster::findLeader, Optional::isPresent)
+                .orElseThrow();
+        int leaderId = status.getCoordinatorId();
+        Catalog leader = cluster.getCatalog(leaderId);
+        Set<Long> runningEpochs = ConcurrentHashMap.newKeySet();
+        leader.addLeaderService(epoch -> {
+            runningEpochs.add(epoch);
+            return () -> runningEpochs.remove(epoch);
+        });
+
+        cluster.setIsolated(leaderId, !isOneWay);
+        cluster.setOutgoingPaused(leaderId, true);
+        var read = startCall(leader::read);
+        var publication = startCall(() -> leader.executeAsLeader(status.getTerm(), CatalogCommands.beginTransaction()));
+        createUser((leaderId + 1) % 3, "during");
+        await().atMost(CatalogCluster.TIMEOUT).until(runningEpochs::isEmpty);
+        assertThat(read).isNotDone();
+        cluster.setIsolated(leaderId, false);
+
+        assertThat(read.join().findUser("during")).isPresent();
+        assertThatThrownBy(publication::join).hasMessageContaining("epoch " + status.getTerm() + " has ended");
+        assertThat(leader.read().getOpenTransactions()).isEmpty();
+    }
+
+    @Test
+    void interruptedCommandWithoutMajorityIsNotAcknowledged() throws IOException {
+        startCluster(3);
+        int leaderId = cluster.waitForLeader();
+        cluster.setIsolated(leaderId, true);
+
+        var command = startCall(() -> {
+            Thread.currentThread().interrupt();
+            return cluster.getCatalog(leaderId).execute(CatalogCommands.beginTransaction());
+        });
+
+        assertThatThrownBy(command::join).hasMessageContaining("canceled");
+    }
+
+    @Test
+    void oversizedRecordIsRefused() throws IOException {
+        startCluster(1);
+        assertThatThrownBy(() -> createUser(0, "x".repeat(RaftSettings.MAX_RECORD_BYTES)))
+                .hasMessageContaining("the limit is 4000000");
+        createUser(0, "x".repeat(RaftSettings.MAX_RECORD_BYTES - 100));
+        assertThat(cluster.getCatalog(0).read().getUsers().size()).isEqualTo(2);
+    }
+}

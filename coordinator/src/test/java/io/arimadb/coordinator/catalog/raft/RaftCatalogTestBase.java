@@ -1,0 +1,46 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.User;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a cluster. A created user stands for any committed write. */
+abstract class RaftCatalogTestBase {
+    @TempDir
+    Path directory;
+
+    CatalogCluster cluster;
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    void startCluster(int coordinatorCount) throws IOException {
+        cluster = new CatalogCluster(directory, coordinatorCount);
+    }
+
+    void createUser(int coordinatorId, String name) {
+        cluster.getCatalog(coordinatorId)
+                .execute(CatalogCommands.createUser(User.FIRST_ADMINISTRATOR, new User(name, "verifier", false)));
+    }
+
+    void assertUserExists(String name, int... coordinatorIds) {
+        for (int id : coordinatorIds) {
+            assertThat(cluster.getCatalog(id).read().findUser(name))
+                    .as("user %s on coordinator %d", name, id)
+                    .isPresent();
+        }
+    }
+
+    static <T> CompletableFuture<T> startCall(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, Thread::startVirtualThread);
+    }
+}
