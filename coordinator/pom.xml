@@ -9,6 +9,10 @@
   <artifactId>arimadb-coordinator</artifactId>
   <dependencies>
     <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.arimadb</groupId>
       <artifactId>arimadb-model</artifactId>
     </dependency>

@@ -157,7 +157,7 @@ public final class CatalogState {
     }
 
     /** Returns the snapshot of each search that has a running fit, by ascending search id. */
-    public Map<Long, TableSnapshot> getPinnedSnapshots() {
+    public PSortedMap<Long, TableSnapshot> getPinnedSnapshots() {
         return searches.pinnedSnapshots();
     }
 

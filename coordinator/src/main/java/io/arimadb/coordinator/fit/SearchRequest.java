@@ -28,7 +28,7 @@ public record SearchRequest(
         @Nullable OnGap onGap,
         FitOptions fitOptions) {
     public static final int DEFAULT_CHUNK_ROWS = 1 << 20;
-    public static final int MAX_CHUNK_ROWS = 1 << 22;
+    public static final int MAX_CHUNK_ROWS = Integer.MAX_VALUE;
     public static final int MAX_REQUEST_ID_LENGTH = 256;
 
     /** Creates a request with default options. */

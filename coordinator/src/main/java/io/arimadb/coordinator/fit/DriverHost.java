@@ -1,0 +1,92 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.rpc.proto.AnalysisRequest;
+import io.arimadb.rpc.proto.AnalysisResponse;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.rpc.proto.BlockReservation;
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.rpc.proto.DriverServiceGrpc;
+import java.time.Duration;
+import io.arimadb.common.ErrorCode;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import io.arimadb.rpc.proto.ProgressRequest;
+import io.arimadb.rpc.proto.ProgressResponse;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.grpc.stub.StreamObserver;
+
+/** Runs a {@link FitDriver} while this coordinator is the leader, and serves the calls of {@link DriverClient}. */
+final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implements Catalog.LeaderService {
+    private final Catalog catalog;
+    private final DriverClient client;
+    private final LongFunction<SeriesSource> seriesSourceFactory;
+    private final Duration waitTimeout;
+    private volatile @Nullable Leadership leadership;
+
+    private record Leadership(FitDriver driver, SeriesSource seriesSource, ExecutorService analysisThreads) {}
+
+    DriverHost(Catalog catalog, DriverClient client, LongFunction<SeriesSource> seriesSourceFactory, Duration waitTimeout) {
+        this.catalog = catalog;
+        this.client = client;
+        this.seriesSourceFactory = seriesSourceFactory;
+        this.waitTimeout = waitTimeout;
+    }
+
+    @Override
+    public Catalog.Registration start(long epoch) {
+        SeriesSource seriesSource = seriesSourceFactory.apply(epoch);
+        Leadership started = new Leadership(new FitDriver(catalog, epoch, seriesSource, waitTimeout), seriesSource, Executors.newVirtualThreadPerTaskExecutor());
+        leadership = started;
+        return () -> {
+            leadership = null;
+            started.driver().close();
+            started.analysisThreads().shutdownNow();
+            seriesSource.close();
+        };
+    }
+
+    @Override
+    public void getProgress(ProgressRequest request, StreamObserver<ProgressResponse> observer) {
+        RpcCalls.respond(observer, () -> getLeadership().driver().getProgress(request));
+    }
+
+    @Override
+    public void analyze(AnalysisRequest request, StreamObserver<AnalysisResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> runAnalysis(getLeadership(), request));
+    }
+
+    @Override
+    public void reserveBlock(BlockReservation request, StreamObserver<BlockTarget> observer) {
+        RpcCalls.respond(observer, () -> client.reserveLocalBlock(request));
+    }
+
+    private AnalysisResponse runAnalysis(Leadership current, AnalysisRequest request) {
+        Analysis analysis = new Analysis(request, current.seriesSource(), waitTimeout);
+        var response = new FutureTask<>(() -> analysis.computeResponse(catalog, client::reserveRemoteBlock));
+        try {
+            current.analysisThreads().execute(response);
+            return Blocking.await(response);
+        } catch (RuntimeException e) {
+            if (current.analysisThreads().isShutdown()) { throw createNotLeaderError(); }
+if (e instanceof ArimadbException failure) { return AnalysisResponse.newBuilder().setErrorCode(failure.getCode().name()).setErrorMessage(failure.getMessage()).build(); }
+throw e;
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    private Leadership getLeadership() {
+        return Optional.ofNullable(leadership).orElseThrow(this::createNotLeaderError);
+    }
+
+    private ArimadbException createNotLeaderError() {
+        return new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d is not the leader".formatted(catalog.getCoordinatorId()));
+    }
+}

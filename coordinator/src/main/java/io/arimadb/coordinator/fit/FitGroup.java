@@ -1,0 +1,91 @@
+package io.arimadb.coordinator.fit;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.arimadb.model.FitOptions;
+import io.arimadb.rpc.proto.FitOutcome;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.arimadb.rpc.proto.ProgressResponse;
+import java.util.Queue;
+import java.util.stream.Stream;
+import io.arimadb.coordinator.layout.TableSeries;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The fits of a search that have the same row options, and therefore share one series and its scans. */
+final class FitGroup {
+    private static final int MAX_THREAD_COUNT = 32;
+
+    private final List<RunningFit> fits;
+    private final FitOptions options;
+    private final Consumer<FitOutcome> outcomeListener;
+    private final Queue<RunningFit> unstartedFits;
+    private final AtomicInteger unfinishedCount;
+    private volatile String seriesPhase = "planning";
+    /** The series' phase when it waits for nothing, in which case each fit shows its own phase. */
+    private volatile @Nullable String readyPhase;
+
+    FitGroup(List<RunningFit> fits, FitOptions options, Consumer<FitOutcome> outcomeListener) {
+        this.fits = fits;
+        this.options = options;
+        this.outcomeListener = outcomeListener;
+        unstartedFits = new ConcurrentLinkedQueue<>(fits);
+        unfinishedCount = new AtomicInteger(fits.size());
+    }
+
+    /**
+     * Gives every fit an outcome, unless the calling thread is interrupted.
+     *
+     * @param seriesOpener takes the series' phase listener
+     */
+    void runFits(Function<Consumer<String>, TableSeries> seriesOpener) {
+        // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
+        try (TableSeries series = seriesOpener.apply(phase -> seriesPhase = phase);
+                ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("fit").factory())) {
+            readyPhase = seriesPhase;
+            List<Runnable> tasks = Stream.generate(() -> createFitTask(series)).limit(getThreadCount()).toList();
+            tasks.forEach(threads::execute);
+        } catch (RuntimeException | Error e) {
+            finishUnstartedFits(fit -> fit.createFailure(e));
+        }
+    }
+
+    int getThreadCount() {
+        return Math.min(unfinishedCount.get(), MAX_THREAD_COUNT);
+    }
+
+    void addProgress(ProgressResponse.Builder response, boolean includePasses) {
+        String phase = seriesPhase;
+        for (RunningFit fit : fits) {
+            ProgressResponse.Fit.Builder progress = fit.getProgress(includePasses);
+            response.putFits(fit.getFitId(), (phase.equals(readyPhase) ? progress : progress.setPhase(phase)).build());
+        }
+    }
+
+    private Runnable createFitTask(TableSeries series) {
+        AtomicReference<RunningFit> currentFit = new AtomicReference<>();
+        TableSeries handle = series.observe(report -> requireNonNull(currentFit.get()).recordReport(report));
+        return () -> {
+            try (handle) {
+                finishUnstartedFits(fit -> {
+                    currentFit.set(fit);
+                    return fit.fitModel(handle, options);
+                });
+            }
+        };
+    }
+
+    private void finishUnstartedFits(Function<RunningFit, FitOutcome> action) {
+        RunningFit fit;
+        while (!Thread.currentThread().isInterrupted() && (fit = unstartedFits.poll()) != null) {
+            FitOutcome outcome = action.apply(fit);
+            unfinishedCount.decrementAndGet();
+            outcomeListener.accept(outcome);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.coordinator.catalog.CatalogState;
+import java.util.Collection;
+import io.arimadb.rpc.proto.FitOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.arimadb.rpc.proto.ProgressRequest;
+import io.arimadb.rpc.proto.ProgressResponse;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.rpc.proto.StoredPass;
+import java.util.stream.Stream;
+
+/** Joins the catalog's stored searches with the leader's progress. Status and models come from the catalog alone. */
+final class FitListing {
+    private final Collection<Search> searches;
+    private final FitFilter filter;
+    private final Map<Long, ProgressResponse.Fit> progressByFitId;
+    private final ProgressResponse.Fit defaultProgress;
+
+    FitListing(CatalogState state, FitFilter filter, DriverClient driver, boolean includePasses) {
+        this.filter = filter;
+        searches = filter.selectSearches(state);
+        ProgressRequest.Builder request = ProgressRequest.newBuilder().setIncludePasses(includePasses);
+        searches.stream().filter(search -> !search.isFinished()).forEach(search -> request.addSearchIds(search.id()));
+        Optional<ProgressResponse> progress = request.getSearchIdsCount() == 0 ? Optional.empty() : driver.fetchProgress(request.build());
+        progressByFitId = progress.map(ProgressResponse::getFitsMap).orElse(Map.of());
+        defaultProgress = ProgressResponse.Fit.newBuilder().setPhase(progress.isPresent() ? FitDriver.QUEUED_PHASE : "waiting for the leader").build();
+    }
+
+    Stream<FitRow> getFits() {
+        return searches.stream().flatMap(search -> {
+            SearchRows rows = new SearchRows(search);
+            return selectFitIds(search).map(fitId -> rows.createRow(fitId, id -> getProgress(id).getPhase()));
+        });
+    }
+
+    Stream<IterationRow> getIterations() {
+        return searches.stream().flatMap(search -> selectFitIds(search).flatMap(fitId -> getIterations(search, fitId)));
+    }
+
+    private Stream<IterationRow> getIterations(Search search, long fitId) {
+        FitOutcome outcome = search.outcomesByFitId().get(fitId);
+        List<StoredPass> passes = outcome == null ? getProgress(fitId).getPassesList() : StoredFits.parseOutcome(outcome).getPassesList();
+        return passes.stream().map(pass -> StoredFits.toIterationRow(fitId, search.id(), pass));
+    }
+
+    private Stream<Long> selectFitIds(Search search) {
+        return search.getFitIds().filter(filter::matchesFit).boxed();
+    }
+
+    private ProgressResponse.Fit getProgress(long fitId) {
+        return progressByFitId.getOrDefault(fitId, defaultProgress);
+    }
+}

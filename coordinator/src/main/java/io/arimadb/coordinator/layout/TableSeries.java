@@ -1,0 +1,38 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.function.Consumer;
+import java.util.List;
+import io.arimadb.coordinator.pass.PassReport;
+import java.util.function.Supplier;
+import io.arimadb.rpc.proto.WrittenBlock;
+
+/** A series that was read from a table snapshot. It holds resources until it is closed. */
+public interface TableSeries extends ChunkedSeries, AutoCloseable {
+    /**
+     * Returns a handle for one thread's fits, which reports their passes. A pass waits briefly for a task from every
+     * open handle, so create all handles before the fits start, and close each as soon as its last fit ends.
+     */
+    TableSeries observe(Consumer<PassReport> listener);
+
+    /**
+     * Has the workers store the output of {@code task}, one value per row, as blocks of (time, double precision) rows.
+     *
+     * @param targetSupplier reserves a block; called concurrently, and again for each retry
+     */
+    List<WrittenBlock> writeOutputs(ChunkTask task, List<double[]> chunkInputs, Supplier<BlockTarget> targetSupplier);
+
+    long getGapCount();
+
+    long getBytesRedistributed();
+
+    long getLastKey();
+
+    /** Returns the sampling interval. */
+    long getKeyStep();
+
+    @Override
+    void close();
+}
