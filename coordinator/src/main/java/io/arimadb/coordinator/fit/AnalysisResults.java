@@ -1,12 +1,13 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.rpc.proto.AnalysisResponse;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import io.arimadb.rpc.proto.AnalysisResponse;
 
 /** Carries the result records of analysis calls from the leader to the calling coordinator. */
 final class AnalysisResults {
-    private static final Gson GSON = new GsonBuilder().serializeSpecialFloatingPointValues().create();
+    private static final Gson GSON =
+            new GsonBuilder().serializeSpecialFloatingPointValues().create();
 
     private AnalysisResults() {}
 

@@ -1,34 +1,35 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.rpc.proto.AnalysisRequest;
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.common.ArimadbException;
-import io.arimadb.model.forecast.Backtest;
-import io.arimadb.model.forecast.BacktestResult;
-import io.grpc.BindableService;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.forecast.Backtest;
+import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.rpc.proto.AnalysisRequest;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
-import java.util.function.Consumer;
-import io.arimadb.model.diagnostics.CorrelogramLag;
-import java.time.Duration;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.model.forecast.Forecaster;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.Optional;
-import io.arimadb.coordinator.catalog.Search;
-import io.arimadb.rpc.proto.SearchDefinition;
-import io.arimadb.coordinator.layout.SeriesSource;
-import java.util.stream.Stream;
 import io.arimadb.storage.TableSchema;
-import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.table.Transaction;
-import io.arimadb.rpc.proto.WrittenBlock;
-import static java.util.Objects.requireNonNull;
+import io.grpc.BindableService;
 import io.grpc.Channel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Stores searches in the catalog, drives them while this coordinator leads, and forwards analysis calls to the leader. */
 public final class CatalogFitService implements FitService {
@@ -44,7 +45,11 @@ public final class CatalogFitService implements FitService {
      * @param coordinatorChannels by coordinator id; each must reach that coordinator's {@link #getRpcService}
      * @param seriesSourceFactory takes the epoch
      */
-    public CatalogFitService(Catalog catalog, IntFunction<Channel> coordinatorChannels, LongFunction<SeriesSource> seriesSourceFactory, Duration waitTimeout) {
+    public CatalogFitService(
+            Catalog catalog,
+            IntFunction<Channel> coordinatorChannels,
+            LongFunction<SeriesSource> seriesSourceFactory,
+            Duration waitTimeout) {
         this.catalog = catalog;
         driver = new DriverClient(catalog, coordinatorChannels);
         host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout);
@@ -58,7 +63,8 @@ public final class CatalogFitService implements FitService {
     @Override
     public long submitSearch(SearchRequest request) {
         try {
-            // The state machine checks the table's id and pins its version, so the local state saves a round trip safely.
+            // The state machine checks the table's id and pins its version, so the local state saves a round trip
+            // safely.
             return submitSearch(request, catalog.getLocalState());
         } catch (ArimadbException e) {
             if (e.getCode().getCategory() != ErrorCode.Category.USER || e.getCode() == ErrorCode.QUERY_CANCELED) {
@@ -69,12 +75,18 @@ public final class CatalogFitService implements FitService {
     }
 
     private long submitSearch(SearchRequest request, CatalogState state) {
-        Search search = Optional.ofNullable(request.requestId()).flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId)).orElseGet(() -> {
-            long searchId = catalog.execute(CatalogCommands.submitSearch(SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
-            return catalog.getLocalState().getSearch(searchId);
-        });
+        Search search = Optional.ofNullable(request.requestId())
+                .flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId))
+                .orElseGet(() -> {
+                    long searchId = catalog.execute(CatalogCommands.submitSearch(
+                            SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
+                    return catalog.getLocalState().getSearch(searchId);
+                });
         if (request.requestId() != null && !SearchDefinitions.matchesRequest(search.definition(), request)) {
-            throw new ArimadbException(ErrorCode.DUPLICATE_OBJECT, "request_id \"%s\" belongs to search_id %d, which has different arguments".formatted(request.requestId(), search.id()));
+            throw new ArimadbException(
+                    ErrorCode.DUPLICATE_OBJECT,
+                    "request_id \"%s\" belongs to search_id %d, which has different arguments"
+                            .formatted(request.requestId(), search.id()));
         }
         return search.id();
     }
@@ -82,9 +94,12 @@ public final class CatalogFitService implements FitService {
     @Override
     public List<FitRow> waitForSearch(long searchId, Consumer<List<FitRow>> progressListener) {
         while (true) {
-            CatalogState state = catalog.waitUntil(candidate -> !candidate.getPinnedSnapshots().containsKey(searchId), PROGRESS_INTERVAL);
+            CatalogState state = catalog.waitUntil(
+                    candidate -> !candidate.getPinnedSnapshots().containsKey(searchId), PROGRESS_INTERVAL);
             // A finished search never changes, so the local state is enough for it.
-            List<FitRow> rows = listSearchFits(state.findSearch(searchId).filter(Search::isFinished).isPresent() ? state : catalog.read(), searchId);
+            List<FitRow> rows = listSearchFits(
+                    state.findSearch(searchId).filter(Search::isFinished).isPresent() ? state : catalog.read(),
+                    searchId);
             if (rows.stream().noneMatch(row -> row.status() == FitStatus.RUNNING)) {
                 return rows;
             }
@@ -119,10 +134,15 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public FitRow getCompleteFit(long fitId) {
-        FitRow fit = listFits(new FitFilter(fitId, null)).findAny().orElseThrow(() -> new ArimadbException(ErrorCode.UNDEFINED_OBJECT, "fit_id %d does not exist".formatted(fitId)));
+        FitRow fit = listFits(new FitFilter(fitId, null))
+                .findAny()
+                .orElseThrow(() ->
+                        new ArimadbException(ErrorCode.UNDEFINED_OBJECT, "fit_id %d does not exist".formatted(fitId)));
         if (fit.status() != FitStatus.COMPLETE) {
             String reason = fit.status() == FitStatus.RUNNING ? "is still running" : "failed: " + fit.error();
-            throw new ArimadbException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "fit_id %d has no model, since it %s".formatted(fitId, reason));
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "fit_id %d has no model, since it %s".formatted(fitId, reason));
         }
         return fit;
     }
@@ -132,22 +152,31 @@ public final class CatalogFitService implements FitService {
         Forecaster.checkArguments(stepCount, level);
         FitRow fit = getCompleteFit(fitId);
         if (fromNewestRows) {
-            return runAnalysis(buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)), Forecast.class);
+            return runAnalysis(
+                    buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)), Forecast.class);
         }
         FitResult result = requireNonNull(fit.result());
-        return new Forecast(fit.timeColumnType(), result.lastKey(), result.keyStep(), Forecaster.forecast(result.model(), stepCount, level));
+        return new Forecast(
+                fit.timeColumnType(),
+                result.lastKey(),
+                result.keyStep(),
+                Forecaster.forecast(result.model(), stepCount, level));
     }
 
     @Override
     public BacktestResult runBacktest(long fitId, Backtest backtest) {
         AnalysisRequest.Builder request = buildAnalysis(getCompleteFit(fitId), Long.MAX_VALUE);
-        request.getBacktestBuilder().setHorizon(buildHorizon(backtest.stepCount(), backtest.level())).setOriginCount(backtest.originCount()).setNaivePeriod(backtest.naivePeriod());
+        request.getBacktestBuilder()
+                .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
+                .setOriginCount(backtest.originCount())
+                .setNaivePeriod(backtest.naivePeriod());
         return runAnalysis(request, BacktestResult.class);
     }
 
     @Override
     public List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag) {
-        SearchDefinition definition = SearchDefinitions.createDefinition(series, catalog.read().getTable(series.tableName()));
+        SearchDefinition definition =
+                SearchDefinitions.createDefinition(series, catalog.read().getTable(series.tableName()));
         return computeCorrelogram(AnalysisRequest.newBuilder().setSeries(definition), maxLag);
     }
 
@@ -160,15 +189,23 @@ public final class CatalogFitService implements FitService {
     public long writeResiduals(long fitId, Transaction transaction, String tableName) {
         FitRow fit = getCompleteFit(fitId);
         AnalysisRequest.Builder request = buildResidualAnalysis(fit);
-        Column timeColumn = catalog.getLocalState().getTable(fit.request().tableName()).schema().getTimeColumn();
-        transaction.createTable(tableName, new TableSchema(List.of(timeColumn, new Column("residual", ColumnType.DOUBLE_PRECISION)), 0));
+        Column timeColumn = catalog.getLocalState()
+                .getTable(fit.request().tableName())
+                .schema()
+                .getTimeColumn();
+        transaction.createTable(
+                tableName,
+                new TableSchema(List.of(timeColumn, new Column("residual", ColumnType.DOUBLE_PRECISION)), 0));
         List<WrittenBlock> blocks = driver.writeResiduals(request, () -> transaction.reserveBlock(tableName));
         blocks.forEach(block -> transaction.addBlock(tableName, block));
         return blocks.stream().mapToLong(WrittenBlock::getRowCount).sum();
     }
 
     private List<FitRow> listSearchFits(CatalogState state, long searchId) {
-        return new FitListing(state, new FitFilter(null, state.getSearch(searchId).id()), driver, false).getFits().toList();
+        return new FitListing(
+                        state, new FitFilter(null, state.getSearch(searchId).id()), driver, false)
+                .getFits()
+                .toList();
     }
 
     private List<CorrelogramLag> computeCorrelogram(AnalysisRequest.Builder request, int maxLag) {
@@ -188,12 +225,22 @@ public final class CatalogFitService implements FitService {
         TableSnapshot table = catalog.getLocalState().getTable(fit.request().tableName());
         ColumnType timeType = table.schema().getTimeColumn().type();
         if (timeType != fit.timeColumnType()) {
-            throw new ArimadbException(ErrorCode.DATATYPE_MISMATCH, "the time column of table \"%s\" has type %s, but fit_id %d was fitted on %s"
-                    .formatted(table.name(), timeType.getSqlName(), fit.fitId(), fit.timeColumnType().getSqlName()));
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "the time column of table \"%s\" has type %s, but fit_id %d was fitted on %s"
+                            .formatted(
+                                    table.name(),
+                                    timeType.getSqlName(),
+                                    fit.fitId(),
+                                    fit.timeColumnType().getSqlName()));
         }
-        SearchDefinition.Builder series = SearchDefinitions.createDefinition(fit.request(), table).toBuilder().clearOrders().addOrders(fit.order().toString());
+        SearchDefinition.Builder series = SearchDefinitions.createDefinition(fit.request(), table).toBuilder()
+                .clearOrders()
+                .addOrders(fit.order().toString());
         series.getKeyRangeBuilder().setLastKey(lastKey);
-        return AnalysisRequest.newBuilder().setSeries(series).setFit(StoredFits.toMessage(requireNonNull(fit.result())));
+        return AnalysisRequest.newBuilder()
+                .setSeries(series)
+                .setFit(StoredFits.toMessage(requireNonNull(fit.result())));
     }
 
     private static AnalysisRequest.Horizon.Builder buildHorizon(int stepCount, double level) {

@@ -1,30 +1,30 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.base.Stopwatch;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.proto.BlockReservation;
 import io.arimadb.rpc.proto.BlockTarget;
-import io.arimadb.common.Blocking;
-import io.arimadb.coordinator.catalog.Catalog;
-import java.util.concurrent.ConcurrentHashMap;
 import io.arimadb.rpc.proto.DriverServiceGrpc;
+import io.arimadb.rpc.proto.ProgressRequest;
+import io.arimadb.rpc.proto.ProgressResponse;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.grpc.Channel;
 import java.time.Duration;
-import io.arimadb.common.ErrorCode;
-import java.util.concurrent.Future;
-import java.util.function.IntFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.arimadb.rpc.proto.ProgressRequest;
-import io.arimadb.rpc.proto.ProgressResponse;
-import io.arimadb.rpc.RpcCalls;
-import java.util.function.Supplier;
-import io.arimadb.common.TaskGroup;
 import java.util.UUID;
-import io.arimadb.rpc.proto.WrittenBlock;
-import com.google.common.base.Stopwatch;
-import io.grpc.Channel;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Calls the {@link DriverHost} of the current leader, which may be this coordinator. */
 final class DriverClient {
@@ -44,19 +44,24 @@ final class DriverClient {
     /** Returns empty if no leader answers promptly. Progress is advisory, so nothing waits or fails for it. */
     Optional<ProgressResponse> fetchProgress(ProgressRequest request) {
         try {
-            return Optional.of(RpcCalls.call(() -> createStub(getLeaderId()).withDeadlineAfter(PROGRESS_TIMEOUT).getProgress(request)));
+            return Optional.of(RpcCalls.call(() -> createStub(getLeaderId())
+                    .withDeadlineAfter(PROGRESS_TIMEOUT)
+                    .getProgress(request)));
         } catch (ArimadbException e) {
             return Optional.empty();
         }
     }
 
     AnalysisResponse runAnalysis(AnalysisRequest request) {
-AnalysisResponse response = callAnyLeader(request);
-if (!response.getErrorCode().isEmpty()) { throw new ArimadbException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorMessage()); }
-return response; }
+        AnalysisResponse response = callAnyLeader(request);
+        if (!response.getErrorCode().isEmpty()) {
+            throw new ArimadbException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorMessage());
+        }
+        return response;
+    }
 
-/** Repeats the call while the leader is changing or unreachable. */
-private AnalysisResponse callAnyLeader(AnalysisRequest request) {
+    /** Repeats the call while the leader is changing or unreachable. */
+    private AnalysisResponse callAnyLeader(AnalysisRequest request) {
         Stopwatch sinceFirstFailure = Stopwatch.createUnstarted();
         while (true) {
             try {
@@ -75,7 +80,9 @@ private AnalysisResponse callAnyLeader(AnalysisRequest request) {
 
     List<WrittenBlock> writeResiduals(AnalysisRequest.Builder request, Supplier<BlockTarget> targetSupplier) {
         String writeId = UUID.randomUUID().toString();
-        request.getWriteResidualsBuilder().setCoordinatorId(catalog.getCoordinatorId()).setWriteId(writeId);
+        request.getWriteResidualsBuilder()
+                .setCoordinatorId(catalog.getCoordinatorId())
+                .setWriteId(writeId);
         targetSuppliersByWriteId.put(writeId, targetSupplier);
         try {
             return runAnalysis(request.build()).getBlocksList();
@@ -93,7 +100,9 @@ private AnalysisResponse callAnyLeader(AnalysisRequest request) {
     }
 
     BlockTarget reserveRemoteBlock(BlockReservation reservation) {
-        return RpcCalls.call(() -> createStub(reservation.getCoordinatorId()).withDeadlineAfter(RETRY_TIMEOUT).reserveBlock(reservation));
+        return RpcCalls.call(() -> createStub(reservation.getCoordinatorId())
+                .withDeadlineAfter(RETRY_TIMEOUT)
+                .reserveBlock(reservation));
     }
 
     private AnalysisResponse callLeader(int leaderId, AnalysisRequest request) {
@@ -105,12 +114,14 @@ private AnalysisResponse callAnyLeader(AnalysisRequest request) {
                     return Blocking.await(response);
                 }
             }
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d is no longer the leader".formatted(leaderId));
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE, "coordinator %d is no longer the leader".formatted(leaderId));
         }
     }
 
     private int getLeaderId() {
-        return catalog.getLeaderId().orElseThrow(() -> new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinators have no leader"));
+        return catalog.getLeaderId()
+                .orElseThrow(() -> new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinators have no leader"));
     }
 
     private DriverServiceGrpc.DriverServiceBlockingStub createStub(int coordinatorId) {

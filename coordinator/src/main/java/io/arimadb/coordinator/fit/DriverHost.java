@@ -1,26 +1,26 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.proto.BlockReservation;
 import io.arimadb.rpc.proto.BlockTarget;
-import io.arimadb.common.Blocking;
-import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.rpc.proto.DriverServiceGrpc;
-import java.time.Duration;
-import io.arimadb.common.ErrorCode;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.concurrent.FutureTask;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
-import io.arimadb.rpc.RpcCalls;
-import io.arimadb.coordinator.layout.SeriesSource;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link FitDriver} while this coordinator is the leader, and serves the calls of {@link DriverClient}. */
 final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implements Catalog.LeaderService {
@@ -32,7 +32,11 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
 
     private record Leadership(FitDriver driver, SeriesSource seriesSource, ExecutorService analysisThreads) {}
 
-    DriverHost(Catalog catalog, DriverClient client, LongFunction<SeriesSource> seriesSourceFactory, Duration waitTimeout) {
+    DriverHost(
+            Catalog catalog,
+            DriverClient client,
+            LongFunction<SeriesSource> seriesSourceFactory,
+            Duration waitTimeout) {
         this.catalog = catalog;
         this.client = client;
         this.seriesSourceFactory = seriesSourceFactory;
@@ -42,7 +46,10 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
     @Override
     public Catalog.Registration start(long epoch) {
         SeriesSource seriesSource = seriesSourceFactory.apply(epoch);
-        Leadership started = new Leadership(new FitDriver(catalog, epoch, seriesSource, waitTimeout), seriesSource, Executors.newVirtualThreadPerTaskExecutor());
+        Leadership started = new Leadership(
+                new FitDriver(catalog, epoch, seriesSource, waitTimeout),
+                seriesSource,
+                Executors.newVirtualThreadPerTaskExecutor());
         leadership = started;
         return () -> {
             leadership = null;
@@ -74,9 +81,16 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
             current.analysisThreads().execute(response);
             return Blocking.await(response);
         } catch (RuntimeException e) {
-            if (current.analysisThreads().isShutdown()) { throw createNotLeaderError(); }
-if (e instanceof ArimadbException failure) { return AnalysisResponse.newBuilder().setErrorCode(failure.getCode().name()).setErrorMessage(failure.getMessage()).build(); }
-throw e;
+            if (current.analysisThreads().isShutdown()) {
+                throw createNotLeaderError();
+            }
+            if (e instanceof ArimadbException failure) {
+                return AnalysisResponse.newBuilder()
+                        .setErrorCode(failure.getCode().name())
+                        .setErrorMessage(failure.getMessage())
+                        .build();
+            }
+            throw e;
         } finally {
             response.cancel(true);
         }
@@ -87,6 +101,7 @@ throw e;
     }
 
     private ArimadbException createNotLeaderError() {
-        return new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d is not the leader".formatted(catalog.getCoordinatorId()));
+        return new ArimadbException(
+                ErrorCode.UNAVAILABLE, "coordinator %d is not the leader".formatted(catalog.getCoordinatorId()));
     }
 }

@@ -1,31 +1,32 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.model.Order;
+import io.arimadb.model.readings.RowOptions;
 import io.arimadb.rpc.proto.FitOutcome;
-import java.util.function.Function;
+import io.arimadb.rpc.proto.ProgressRequest;
+import io.arimadb.rpc.proto.ProgressResponse;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.arimadb.model.Order;
-import org.pcollections.PSortedMap;
-import io.arimadb.rpc.proto.ProgressRequest;
-import io.arimadb.rpc.proto.ProgressResponse;
-import io.arimadb.model.readings.RowOptions;
-import io.arimadb.coordinator.catalog.Search;
-import java.util.concurrent.Semaphore;
-import io.arimadb.coordinator.layout.SeriesSource;
 import java.util.Set;
-import io.arimadb.coordinator.layout.TableSeries;
-import io.arimadb.coordinator.catalog.TableSnapshot;
-import com.google.common.util.concurrent.Uninterruptibles;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.pcollections.PSortedMap;
 
 /**
  * Runs the catalog's unfinished fits during one epoch of leadership. It keeps nothing across epochs: the next leader
@@ -43,7 +44,7 @@ final class FitDriver implements AutoCloseable {
     private final Semaphore wakeups = new Semaphore(0);
     private final Catalog.Registration subscription;
     private final Thread scheduler;
-    
+
     private long lastQueuedSearchId;
 
     private record RunningSearch(SearchQueue.Entry entry, List<FitGroup> groups, List<Thread> threads) {
@@ -63,7 +64,10 @@ final class FitDriver implements AutoCloseable {
 
     ProgressResponse getProgress(ProgressRequest request) {
         ProgressResponse.Builder response = ProgressResponse.newBuilder();
-        request.getSearchIdsList().stream().map(runningSearches::get).filter(Objects::nonNull).flatMap(search -> search.groups().stream())
+        request.getSearchIdsList().stream()
+                .map(runningSearches::get)
+                .filter(Objects::nonNull)
+                .flatMap(search -> search.groups().stream())
                 .forEach(group -> group.addProgress(response, request.getIncludePasses()));
         return response.build();
     }
@@ -92,14 +96,17 @@ final class FitDriver implements AutoCloseable {
         PSortedMap<Long, TableSnapshot> snapshots = state.getPinnedSnapshots();
         stopSearchesExcept(snapshots.keySet());
         snapshots.tailMap(lastQueuedSearchId, false).forEach((searchId, table) -> {
-            long rowCount = table.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
-            queue.addSearch(new SearchQueue.Entry(searchId, state.getSearch(searchId).definition().getOwner(), table.id(), rowCount));
+            long rowCount =
+                    table.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
+            queue.addSearch(new SearchQueue.Entry(
+                    searchId, state.getSearch(searchId).definition().getOwner(), table.id(), rowCount));
             lastQueuedSearchId = searchId;
         });
         SearchQueue.Load load = new SearchQueue.Load();
         runningSearches.values().forEach(search -> load.addFits(search.entry(), search.getThreadCount()));
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
-            RunningSearch search = startSearch(entry, state.getSearch(entry.searchId()), requireNonNull(snapshots.get(entry.searchId())));
+            RunningSearch search = startSearch(
+                    entry, state.getSearch(entry.searchId()), requireNonNull(snapshots.get(entry.searchId())));
             runningSearches.put(entry.searchId(), search);
             load.addFits(entry, search.getThreadCount());
         }
@@ -113,8 +120,8 @@ final class FitDriver implements AutoCloseable {
         RunningSearch running = new RunningSearch(entry, new ArrayList<>(), new ArrayList<>());
         fitsByRowOptions.forEach((rowOptions, fits) -> {
             FitGroup group = new FitGroup(fits, request.fitOptions(), this::finishFit);
-            Function<Consumer<String>, TableSeries> seriesOpener =
-                    phaseListener -> seriesSource.open(SearchDefinitions.toSeriesRequest(request, snapshot, rowOptions, waitTimeout, phaseListener));
+            Function<Consumer<String>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
+                    SearchDefinitions.toSeriesRequest(request, snapshot, rowOptions, waitTimeout, phaseListener));
             running.groups().add(group);
             running.threads().add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));
         });

@@ -1,21 +1,22 @@
 package io.arimadb.coordinator.fit;
 
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.model.FitOptions;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.ProgressResponse;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.arimadb.model.FitOptions;
-import io.arimadb.rpc.proto.FitOutcome;
 import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.arimadb.rpc.proto.ProgressResponse;
-import java.util.Queue;
 import java.util.stream.Stream;
-import io.arimadb.coordinator.layout.TableSeries;
-import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
 final class FitGroup {
@@ -46,9 +47,12 @@ final class FitGroup {
     void runFits(Function<Consumer<String>, TableSeries> seriesOpener) {
         // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
         try (TableSeries series = seriesOpener.apply(phase -> seriesPhase = phase);
-                ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("fit").factory())) {
+                ExecutorService threads = Executors.newThreadPerTaskExecutor(
+                        Thread.ofPlatform().daemon().name("fit").factory())) {
             readyPhase = seriesPhase;
-            List<Runnable> tasks = Stream.generate(() -> createFitTask(series)).limit(getThreadCount()).toList();
+            List<Runnable> tasks = Stream.generate(() -> createFitTask(series))
+                    .limit(getThreadCount())
+                    .toList();
             tasks.forEach(threads::execute);
         } catch (RuntimeException | Error e) {
             finishUnstartedFits(fit -> fit.createFailure(e));
@@ -69,7 +73,8 @@ final class FitGroup {
 
     private Runnable createFitTask(TableSeries series) {
         AtomicReference<RunningFit> currentFit = new AtomicReference<>();
-        TableSeries handle = series.observe(report -> requireNonNull(currentFit.get()).recordReport(report));
+        TableSeries handle =
+                series.observe(report -> requireNonNull(currentFit.get()).recordReport(report));
         return () -> {
             try (handle) {
                 finishUnstartedFits(fit -> {

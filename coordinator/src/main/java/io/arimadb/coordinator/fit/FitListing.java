@@ -1,15 +1,15 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.catalog.CatalogState;
-import java.util.Collection;
+import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.ProgressRequest;
+import io.arimadb.rpc.proto.ProgressResponse;
+import io.arimadb.rpc.proto.StoredPass;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.arimadb.rpc.proto.ProgressRequest;
-import io.arimadb.rpc.proto.ProgressResponse;
-import io.arimadb.coordinator.catalog.Search;
-import io.arimadb.rpc.proto.StoredPass;
 import java.util.stream.Stream;
 
 /** Joins the catalog's stored searches with the leader's progress. Status and models come from the catalog alone. */
@@ -24,15 +24,19 @@ final class FitListing {
         searches = filter.selectSearches(state);
         ProgressRequest.Builder request = ProgressRequest.newBuilder().setIncludePasses(includePasses);
         searches.stream().filter(search -> !search.isFinished()).forEach(search -> request.addSearchIds(search.id()));
-        Optional<ProgressResponse> progress = request.getSearchIdsCount() == 0 ? Optional.empty() : driver.fetchProgress(request.build());
+        Optional<ProgressResponse> progress =
+                request.getSearchIdsCount() == 0 ? Optional.empty() : driver.fetchProgress(request.build());
         progressByFitId = progress.map(ProgressResponse::getFitsMap).orElse(Map.of());
-        defaultProgress = ProgressResponse.Fit.newBuilder().setPhase(progress.isPresent() ? FitDriver.QUEUED_PHASE : "waiting for the leader").build();
+        defaultProgress = ProgressResponse.Fit.newBuilder()
+                .setPhase(progress.isPresent() ? FitDriver.QUEUED_PHASE : "waiting for the leader")
+                .build();
     }
 
     Stream<FitRow> getFits() {
         return searches.stream().flatMap(search -> {
             SearchRows rows = new SearchRows(search);
-            return selectFitIds(search).map(fitId -> rows.createRow(fitId, id -> getProgress(id).getPhase()));
+            return selectFitIds(search)
+                    .map(fitId -> rows.createRow(fitId, id -> getProgress(id).getPhase()));
         });
     }
 
@@ -42,7 +46,9 @@ final class FitListing {
 
     private Stream<IterationRow> getIterations(Search search, long fitId) {
         FitOutcome outcome = search.outcomesByFitId().get(fitId);
-        List<StoredPass> passes = outcome == null ? getProgress(fitId).getPassesList() : StoredFits.parseOutcome(outcome).getPassesList();
+        List<StoredPass> passes = outcome == null
+                ? getProgress(fitId).getPassesList()
+                : StoredFits.parseOutcome(outcome).getPassesList();
         return passes.stream().map(pass -> StoredFits.toIterationRow(fitId, search.id(), pass));
     }
 

@@ -1,9 +1,9 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
-import io.arimadb.model.diagnostics.CorrelogramLag;
-import io.arimadb.coordinator.table.Transaction;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,19 +41,19 @@ public interface FitService {
     /** Forecasts from the end of the fit's snapshot, or, without refitting, from the table's newest rows. */
     Forecast forecast(long fitId, int stepCount, double level, boolean fromNewestRows);
 
-/** Tests the model's forecasts on the table's rows after the fit's last row. */
-BacktestResult runBacktest(long fitId, Backtest backtest);
+    /** Tests the model's forecasts on the table's rows after the fit's last row. */
+    BacktestResult runBacktest(long fitId, Backtest backtest);
 
-/** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
-List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag);
+    /** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
+    List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag);
 
-/** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's current rows in the fitted range. */
-List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag);
+    /** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's current rows in the fitted range. */
+    List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag);
 
-/**
- * Creates, in {@code transaction}, a table of the source's time column and {@code residual}, which the workers fill.
- *
- * @return the number of rows
- */
-long writeResiduals(long fitId, Transaction transaction, String tableName);
+    /**
+     * Creates, in {@code transaction}, a table of the source's time column and {@code residual}, which the workers fill.
+     *
+     * @return the number of rows
+     */
+    long writeResiduals(long fitId, Transaction transaction, String tableName);
 }

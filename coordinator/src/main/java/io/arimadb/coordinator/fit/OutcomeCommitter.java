@@ -1,17 +1,17 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.common.ArimadbException;
-import java.util.ArrayList;
-import java.util.concurrent.BlockingQueue;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
-import java.time.Duration;
 import io.arimadb.rpc.proto.FitOutcome;
-import java.util.concurrent.LinkedBlockingQueue;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.micrometer.core.instrument.Metrics;
 
 /** Commits fit outcomes under the driver's epoch. Outcomes that arrive during one commit share the next. */
 final class OutcomeCommitter implements AutoCloseable {
@@ -67,7 +67,9 @@ final class OutcomeCommitter implements AutoCloseable {
     private void commitBatch(List<FitOutcome> batch) throws InterruptedException {
         try {
             catalog.executeAsLeader(epoch, CatalogCommands.finishFits(batch));
-            batch.forEach(outcome -> Metrics.counter("arimadb.fits", "status", outcome.getErrorCode().isEmpty() ? "complete" : "failed").increment());
+            batch.forEach(outcome -> Metrics.counter(
+                            "arimadb.fits", "status", outcome.getErrorCode().isEmpty() ? "complete" : "failed")
+                    .increment());
         } catch (ArimadbException e) {
             Thread.sleep(RETRY_DELAY);
             LOGGER.warn("Retrying the commit of {} fits: {}", batch.size(), e.getMessage());

@@ -1,29 +1,30 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.EvictingQueue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
-import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.model.FittedModel;
-import java.util.List;
-import com.google.common.collect.EvictingQueue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.arimadb.model.Order;
-import io.arimadb.coordinator.pass.PassReport;
-import io.arimadb.rpc.proto.ProgressResponse;
-import java.util.Queue;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.proto.StoredPass;
-import io.arimadb.coordinator.layout.TableSeries;
+import java.util.List;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One fit on the leader: runs the estimator, and records its progress for other threads to read. */
 final class RunningFit implements FitListener {
     /** Only the latest passes are kept, which bounds the size of a stored fit. */
     private static final int MAX_STORED_PASS_COUNT = 256;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RunningFit.class);
 
     private final long fitId;
@@ -49,7 +50,13 @@ final class RunningFit implements FitListener {
         try {
             phase = "fitting";
             FittedModel model = Estimator.fit(series, order, options, this);
-            FitResult result = new FitResult(model, series.getGapCount(), series.getChunkCount(), series.getBytesRedistributed(), series.getLastKey(), series.getKeyStep());
+            FitResult result = new FitResult(
+                    model,
+                    series.getGapCount(),
+                    series.getChunkCount(),
+                    series.getBytesRedistributed(),
+                    series.getLastKey(),
+                    series.getKeyStep());
             return buildOutcome(StoredFits.toMessage(result)).build();
         } catch (RuntimeException | Error e) {
             return createFailure(e);
@@ -58,15 +65,21 @@ final class RunningFit implements FitListener {
 
     FitOutcome createFailure(Throwable cause) {
         ArimadbException failure = RpcCalls.toException(cause);
-        if (failure.getCode() == ErrorCode.INTERNAL_ERROR && !Thread.currentThread().isInterrupted()) {
+        if (failure.getCode() == ErrorCode.INTERNAL_ERROR
+                && !Thread.currentThread().isInterrupted()) {
             LOGGER.error("Fit {} of order {} failed", fitId, order, cause);
         }
-        return buildOutcome(StoredFit.getDefaultInstance()).setErrorCode(failure.getCode().name()).setErrorMessage(failure.getMessage()).build();
+        return buildOutcome(StoredFit.getDefaultInstance())
+                .setErrorCode(failure.getCode().name())
+                .setErrorMessage(failure.getMessage())
+                .build();
     }
 
     /** Called for every task. The retries of tasks that do not evaluate the objective count towards the next pass. */
     synchronized void recordReport(PassReport report) {
-        nextPass.setChunkCount(report.chunkCount()).setRowCount(report.rowCount()).setRetryCount(nextPass.getRetryCount() + report.retryCount())
+        nextPass.setChunkCount(report.chunkCount())
+                .setRowCount(report.rowCount())
+                .setRetryCount(nextPass.getRetryCount() + report.retryCount())
                 .setDurationNanos(report.duration().toNanos());
     }
 
@@ -81,12 +94,17 @@ final class RunningFit implements FitListener {
 
     @Override
     public synchronized void onPass(int iteration, double sumOfSquares, double boundaryMismatch) {
-        passes.add(nextPass.setIteration(iteration).setSumOfSquares(sumOfSquares).setBoundaryMismatch(boundaryMismatch).build());
+        passes.add(nextPass.setIteration(iteration)
+                .setSumOfSquares(sumOfSquares)
+                .setBoundaryMismatch(boundaryMismatch)
+                .build());
         nextPass.setPass(nextPass.getPass() + 1).clearRetryCount();
     }
 
     private synchronized FitOutcome.Builder buildOutcome(StoredFit fit) {
         phase = "committing";
-        return FitOutcome.newBuilder().setFitId(fitId).setResult(fit.toBuilder().addAllPasses(passes).build().toByteString());
+        return FitOutcome.newBuilder()
+                .setFitId(fitId)
+                .setResult(fit.toBuilder().addAllPasses(passes).build().toByteString());
     }
 }

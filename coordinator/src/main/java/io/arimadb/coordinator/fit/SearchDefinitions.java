@@ -1,23 +1,23 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.rpc.block.BlockMessages;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.arimadb.storage.ColumnType;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.model.FitOptions;
 import com.google.common.collect.Lists;
-import io.arimadb.model.readings.OnDuplicate;
-import io.arimadb.model.readings.OnGap;
-import java.util.Optional;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesRequest;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SearchDefinition;
-import io.arimadb.coordinator.layout.SeriesRequest;
-import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.ColumnType;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Converts between a search as the client submits it and as the catalog stores it. */
 final class SearchDefinitions {
@@ -26,23 +26,53 @@ final class SearchDefinitions {
     /** Validates {@code request} against {@code table}. */
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
         getValueColumnIndex(table, request.valueColumn());
-        return encodeRequest(request).setTableId(table.id()).setTimeTypeCode(table.schema().getTimeColumn().type().getCode()).build();
+        return encodeRequest(request)
+                .setTableId(table.id())
+                .setTimeTypeCode(table.schema().getTimeColumn().type().getCode())
+                .build();
     }
 
     static boolean matchesRequest(SearchDefinition definition, SearchRequest request) {
-        return definition.toBuilder().clearTableId().clearTimeTypeCode().build().equals(encodeRequest(request).build());
+        return definition.toBuilder()
+                .clearTableId()
+                .clearTimeTypeCode()
+                .build()
+                .equals(encodeRequest(request).build());
     }
 
     static SearchRequest toRequest(SearchDefinition definition) {
-        FitOptions options = new FitOptions(definition.hasIncludeMean() ? definition.getIncludeMean() : null,
-                FitOptions.InitialValues.valueOf(definition.getInitialValues()), FitOptions.Lagging.valueOf(definition.getLagging()), definition.getSeedStates());
-        return new SearchRequest(definition.getOwner(), definition.getTableName(), definition.getValueColumn(), String.join("; ", definition.getOrdersList()),
-                definition.getRequestId().isEmpty() ? null : definition.getRequestId(), definition.getChunkRows(), BlockMessages.fromMessage(definition.getKeyRange()),
-                OnDuplicate.valueOf(definition.getOnDuplicate()), definition.hasOnGap() ? OnGap.valueOf(definition.getOnGap()) : null, options);
+        FitOptions options = new FitOptions(
+                definition.hasIncludeMean() ? definition.getIncludeMean() : null,
+                FitOptions.InitialValues.valueOf(definition.getInitialValues()),
+                FitOptions.Lagging.valueOf(definition.getLagging()),
+                definition.getSeedStates());
+        return new SearchRequest(
+                definition.getOwner(),
+                definition.getTableName(),
+                definition.getValueColumn(),
+                String.join("; ", definition.getOrdersList()),
+                definition.getRequestId().isEmpty() ? null : definition.getRequestId(),
+                definition.getChunkRows(),
+                BlockMessages.fromMessage(definition.getKeyRange()),
+                OnDuplicate.valueOf(definition.getOnDuplicate()),
+                definition.hasOnGap() ? OnGap.valueOf(definition.getOnGap()) : null,
+                options);
     }
 
-    static SeriesRequest toSeriesRequest(SearchRequest request, TableSnapshot table, RowOptions rowOptions, Duration waitTimeout, Consumer<String> phaseListener) {
-        return new SeriesRequest(table, getValueColumnIndex(table, request.valueColumn()), rowOptions, Math.toIntExact(request.chunkRows()), request.owner(), waitTimeout, phaseListener);
+    static SeriesRequest toSeriesRequest(
+            SearchRequest request,
+            TableSnapshot table,
+            RowOptions rowOptions,
+            Duration waitTimeout,
+            Consumer<String> phaseListener) {
+        return new SeriesRequest(
+                table,
+                getValueColumnIndex(table, request.valueColumn()),
+                rowOptions,
+                Math.toIntExact(request.chunkRows()),
+                request.owner(),
+                waitTimeout,
+                phaseListener);
     }
 
     @CanIgnoreReturnValue
@@ -50,10 +80,15 @@ final class SearchDefinitions {
         int index = table.schema().getColumnIndex(columnName);
         ColumnType type = table.schema().columns().get(index).type();
         if (!type.isNumeric()) {
-            throw new ArimadbException(ErrorCode.DATATYPE_MISMATCH, "value column \"%s\" has type %s; expected a numeric type".formatted(columnName, type.getSqlName()));
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "value column \"%s\" has type %s; expected a numeric type"
+                            .formatted(columnName, type.getSqlName()));
         }
         if (index == table.schema().timeColumnIndex()) {
-            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "value column \"%s\" is the time column of table \"%s\"".formatted(columnName, table.name()));
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "value column \"%s\" is the time column of table \"%s\"".formatted(columnName, table.name()));
         }
         return index;
     }
@@ -61,10 +96,17 @@ final class SearchDefinitions {
     private static SearchDefinition.Builder encodeRequest(SearchRequest request) {
         checkCount("chunk_rows", request.chunkRows(), SearchRequest.MAX_CHUNK_ROWS);
         FitOptions options = request.fitOptions();
-        SearchDefinition.Builder definition = SearchDefinition.newBuilder().setOwner(request.owner()).setTableName(request.tableName()).setValueColumn(request.valueColumn())
-                .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString)).setChunkRows((int) request.chunkRows())
-                .setKeyRange(BlockMessages.toMessage(request.keyRange())).setOnDuplicate(request.onDuplicate().name())
-                .setInitialValues(options.initialValues().name()).setLagging(options.lagging().name()).setSeedStates(options.seedStates());
+        SearchDefinition.Builder definition = SearchDefinition.newBuilder()
+                .setOwner(request.owner())
+                .setTableName(request.tableName())
+                .setValueColumn(request.valueColumn())
+                .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))
+                .setChunkRows((int) request.chunkRows())
+                .setKeyRange(BlockMessages.toMessage(request.keyRange()))
+                .setOnDuplicate(request.onDuplicate().name())
+                .setInitialValues(options.initialValues().name())
+                .setLagging(options.lagging().name())
+                .setSeedStates(options.seedStates());
         if (request.requestId() != null) {
             checkCount("the length of request_id", request.requestId().length(), SearchRequest.MAX_REQUEST_ID_LENGTH);
             definition.setRequestId(request.requestId());
@@ -76,7 +118,9 @@ final class SearchDefinitions {
 
     private static void checkCount(String name, long value, int maximum) {
         if (value < 1 || value > maximum) {
-            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "%s is %d, but must be from 1 to %d".formatted(name, value, maximum));
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "%s is %d, but must be from 1 to %d".formatted(name, value, maximum));
         }
     }
 }

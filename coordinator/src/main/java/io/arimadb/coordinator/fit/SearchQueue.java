@@ -1,12 +1,12 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.Comparator;
 import com.google.common.collect.HashMultiset;
-import java.util.Map;
 import com.google.common.collect.Multiset;
-import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which queued search starts next. Short, medium and long tables have separate capacities, so they never wait
@@ -22,7 +22,11 @@ final class SearchQueue {
 
     private final Map<Long, Entry> entriesBySearchId = new TreeMap<>();
 
-    enum SizeClass { SHORT, MEDIUM, LONG }
+    enum SizeClass {
+        SHORT,
+        MEDIUM,
+        LONG
+    }
 
     record Entry(long searchId, String owner, long tableId, long rowCount) {
         private SizeClass getSizeClass() {
@@ -54,7 +58,8 @@ final class SearchQueue {
         }
 
         private boolean hasCapacityFor(Entry search) {
-            return bySizeClass.count(search.getSizeClass()) < MAX_FITS_PER_SIZE_CLASS && getOwnerFitCount(search) < MAX_FITS_PER_OWNER_OR_TABLE
+            return bySizeClass.count(search.getSizeClass()) < MAX_FITS_PER_SIZE_CLASS
+                    && getOwnerFitCount(search) < MAX_FITS_PER_OWNER_OR_TABLE
                     && byTableId.count(search.tableId()) < MAX_FITS_PER_OWNER_OR_TABLE;
         }
     }
@@ -68,9 +73,12 @@ final class SearchQueue {
     }
 
     /** Among the searches for which there is capacity, removes the oldest one of the owner with the fewest running fits. */
-    @Nullable Entry pollSearch(Load load) {
-        return entriesBySearchId.values().stream().filter(load::hasCapacityFor)
+    @Nullable
+    Entry pollSearch(Load load) {
+        return entriesBySearchId.values().stream()
+                .filter(load::hasCapacityFor)
                 .min(Comparator.comparingInt(load::getOwnerFitCount).thenComparingLong(Entry::searchId))
-                .map(entry -> entriesBySearchId.remove(entry.searchId())).orElse(null);
+                .map(entry -> entriesBySearchId.remove(entry.searchId()))
+                .orElse(null);
     }
 }

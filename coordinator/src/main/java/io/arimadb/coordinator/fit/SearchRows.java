@@ -1,17 +1,17 @@
 package io.arimadb.coordinator.fit;
 
-import java.time.temporal.ChronoUnit;
-import io.arimadb.storage.ColumnType;
-import java.util.Comparator;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.rpc.proto.FitOutcome;
-import java.time.Instant;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.Map;
-import io.arimadb.model.Order;
 import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.model.Order;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.storage.ColumnType;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** Builds the {@code arima_fits} rows of one stored search. */
 final class SearchRows {
@@ -25,11 +25,17 @@ final class SearchRows {
         request = SearchDefinitions.toRequest(search.definition());
         search.outcomesByFitId().forEach((fitId, outcome) -> {
             if (outcome.getErrorCode().isEmpty()) {
-                results.put(fitId, StoredFits.toResult(Order.parse(search.getOrder(fitId)), StoredFits.parseOutcome(outcome)));
+                results.put(
+                        fitId,
+                        StoredFits.toResult(Order.parse(search.getOrder(fitId)), StoredFits.parseOutcome(outcome)));
             }
         });
         // The sort is stable, so a tie goes to the earlier fit.
-        rankedFitIds = results.entrySet().stream().sorted(Comparator.comparingDouble(entry -> entry.getValue().model().getRankScore())).map(Map.Entry::getKey).toList();
+        rankedFitIds = results.entrySet().stream()
+                .sorted(Comparator.comparingDouble(
+                        entry -> entry.getValue().model().getRankScore()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     FitRow createRow(long fitId, LongFunction<String> phaseLookup) {
@@ -37,11 +43,22 @@ final class SearchRows {
         FitResult result = results.get(fitId);
         FitOutcome failure = result == null ? outcome : null;
         FitStatus finalStatus = result == null ? FitStatus.FAILED : FitStatus.COMPLETE;
-        return new FitRow(fitId, search.id(), request, result == null ? Order.parse(search.getOrder(fitId)) : result.model().order(),
-                ColumnType.fromCode(search.definition().getTimeTypeCode()), search.snapshotVersion(),
-                outcome == null ? FitStatus.RUNNING : finalStatus, outcome == null ? phaseLookup.apply(fitId) : null,
-                failure == null ? null : ErrorCode.valueOf(failure.getErrorCode()), failure == null ? null : failure.getErrorMessage(),
-                result, result == null ? null : rankedFitIds.indexOf(fitId) + 1, toInstant(search.submittedMicros()),
+        return new FitRow(
+                fitId,
+                search.id(),
+                request,
+                result == null
+                        ? Order.parse(search.getOrder(fitId))
+                        : result.model().order(),
+                ColumnType.fromCode(search.definition().getTimeTypeCode()),
+                search.snapshotVersion(),
+                outcome == null ? FitStatus.RUNNING : finalStatus,
+                outcome == null ? phaseLookup.apply(fitId) : null,
+                failure == null ? null : ErrorCode.valueOf(failure.getErrorCode()),
+                failure == null ? null : failure.getErrorMessage(),
+                result,
+                result == null ? null : rankedFitIds.indexOf(fitId) + 1,
+                toInstant(search.submittedMicros()),
                 // The two times can come from different coordinators' clocks.
                 outcome == null ? null : toInstant(Math.max(search.submittedMicros(), outcome.getFinishedMicros())));
     }

@@ -1,13 +1,13 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
-import java.util.function.Consumer;
-import java.util.List;
-import io.arimadb.coordinator.pass.PassReport;
-import java.util.function.Supplier;
+import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A series that was read from a table snapshot. It holds resources until it is closed. */
 public interface TableSeries extends ChunkedSeries, AutoCloseable {
