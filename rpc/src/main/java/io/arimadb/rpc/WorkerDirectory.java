@@ -28,6 +28,6 @@ public final class WorkerDirectory {
         if (address == null) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "the address of worker " + workerId + " is unknown");
         }
-        return channels.getChannel(address);
+        return WorkerIdCheck.attachWorkerId(channels.getChannel(address), workerId);
     }
 }

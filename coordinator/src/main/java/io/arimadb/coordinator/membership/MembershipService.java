@@ -1,0 +1,166 @@
+package io.arimadb.coordinator.membership;
+
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.rpc.proto.MembershipServiceGrpc;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.DirectoryUpdate;
+import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.Heartbeat;
+import io.arimadb.coordinator.catalog.WorkerEntry;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.JoinClusterRequest;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.proto.JoinClusterResponse;
+import java.util.List;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.atomic.AtomicLong;
+/** Serves the workers' registrations and heartbeats, and keeps their directories and this coordinator's current. */
+public final class MembershipService extends MembershipServiceGrpc.MembershipServiceImplBase {
+    private final Catalog catalog;
+    private final HeartbeatMembership membership;
+    private final WorkerDirectory directory;
+    private final AtomicLong lastStreamId = new AtomicLong();
+    private volatile DirectorySnapshot snapshot = new DirectorySnapshot(0, List.of());
+
+    public MembershipService(Catalog catalog, HeartbeatMembership membership, WorkerDirectory directory) {
+        this.catalog = catalog;
+        this.membership = membership;
+        this.directory = directory;
+        catalog.addChangeListener(this::updateDirectory);
+    }
+
+    @Override
+    public void joinCluster(JoinClusterRequest request, StreamObserver<JoinClusterResponse> observer) {
+        RpcCalls.respond(observer, () -> {
+            CatalogState state = catalog.read();
+            checkClusterId(state, request);
+            return JoinClusterResponse.newBuilder()
+                    .setClusterId(state.getClusterId())
+                    .setWorkerId(registerWorker(state, NodeAddress.parse(request.getAddress()), request.getDiskId()))
+                    .build();
+        });
+    }
+
+    @Override
+    public StreamObserver<Heartbeat> sendHeartbeats(StreamObserver<DirectoryUpdate> updates) {
+        return new HeartbeatObserver(updates);
+    }
+
+    /** Garbage collection would delete the blocks of another cluster's disk, or mistake them for its own. */
+    private static void checkClusterId(CatalogState state, JoinClusterRequest request) {
+        if (state.getClusterId().isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "the cluster has not been created yet");
+        }
+        if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(state.getClusterId())) {
+            throw createRefusal("the data directory belongs to cluster %s, but the coordinators to cluster %s"
+                    .formatted(request.getClusterId(), state.getClusterId()));
+        }
+    }
+
+    private int registerWorker(CatalogState state, NodeAddress address, String diskId) {
+        WorkerEntry known = state.findWorkerByDiskId(diskId).orElse(null);
+        if (known != null) {
+            if (known.state() == WorkerState.REMOVED) {
+                throw createRefusal("worker %d was decommissioned; stop it, or empty its data directory to add it again"
+                        .formatted(known.id()));
+            }
+            if (known.address().equals(address)) {
+                return known.id();
+            }
+            if (membership.isLive(known.id())) {
+                throw createRefusal("the data directory is a copy of that of worker %d, which is running at %s"
+                        .formatted(known.id(), known.address()));
+            }
+        }
+        return Math.toIntExact(catalog.execute(CatalogCommands.registerWorker(address, diskId)));
+    }
+
+    private static ArimadbException createRefusal(String message) {
+        return new ArimadbException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    }
+
+    private void updateDirectory(CatalogState state) {
+        long version = state.getWorkers().stream().mapToLong(WorkerEntry::version).max().orElse(0);
+        if (version > snapshot.version) {
+            directory.update(state.getWorkers().stream().collect(Collectors.toMap(WorkerEntry::id, WorkerEntry::address)));
+            snapshot = new DirectorySnapshot(version, List.copyOf(state.getWorkers()));
+        }
+    }
+
+    private boolean isRegistered(Heartbeat heartbeat) {
+        return catalog.getLocalState()
+                .findWorker(heartbeat.getWorkerId())
+                .filter(worker -> worker.state() != WorkerState.REMOVED
+                        && worker.diskId().equals(heartbeat.getDiskId())
+                        && worker.address().toString().equals(heartbeat.getAddress()))
+                .isPresent();
+    }
+
+    private record DirectorySnapshot(long version, List<WorkerEntry> workers) {
+        DirectoryUpdate getUpdateSince(long olderVersion) {
+            DirectoryUpdate.Builder update = DirectoryUpdate.newBuilder().setVersion(version);
+            for (WorkerEntry worker : workers) {
+                if (worker.version() > olderVersion) {
+                    update.putAddresses(worker.id(), worker.address().toString());
+                }
+            }
+            return update.build();
+        }
+    }
+
+    private final class HeartbeatObserver implements StreamObserver<Heartbeat> {
+        private final long streamId = lastStreamId.incrementAndGet();
+        private final StreamObserver<DirectoryUpdate> updates;
+        private @Nullable Integer workerId;
+        private boolean ended;
+
+        HeartbeatObserver(StreamObserver<DirectoryUpdate> updates) {
+            this.updates = updates;
+        }
+
+        @Override
+        public void onNext(Heartbeat heartbeat) {
+            if (ended) {
+                return;
+            }
+            if (!isRegistered(heartbeat)) {
+                endStream();
+                updates.onError(RpcCalls.toStatusException(new ArimadbException(
+                        ErrorCode.UNDEFINED_OBJECT,
+                        "worker %d at %s is not registered".formatted(heartbeat.getWorkerId(), heartbeat.getAddress()))));
+                return;
+            }
+            workerId = heartbeat.getWorkerId();
+            membership.recordHeartbeat(streamId, heartbeat);
+            if (snapshot.version > heartbeat.getDirectoryVersion()) {
+                updates.onNext(snapshot.getUpdateSince(heartbeat.getDirectoryVersion()));
+            }
+        }
+
+        @Override
+        public void onError(Throwable cause) {
+            endStream();
+        }
+
+        @Override
+        public void onCompleted() {
+            if (!ended) {
+                endStream();
+                updates.onCompleted();
+            }
+        }
+
+        private void endStream() {
+            if (!ended && workerId != null) {
+                membership.recordDisconnection(streamId, workerId);
+            }
+            ended = true;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.arimadb.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.CorruptDataException;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+
+/** A file format: big-endian magic number and version, one protobuf message, and a CRC-32C of all preceding bytes. */
+public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
+
+    private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    /** Writes and syncs {@code file}. Use a temporary name, then {@link #publishFile}. */
+    public void writeMessage(Path file, T message) throws IOException {
+        CRC32C checksum = new CRC32C();
+        try (var output = new DataOutputStream(
+                new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(file)), checksum))) {
+            output.writeInt(magic);
+            output.writeInt(VERSION);
+            message.writeTo(output);
+            output.writeInt((int) checksum.getValue());
+        }
+        syncPath(file);
+    }
+
+    public T readMessage(Path file) throws IOException {
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        int checksumOffset = content.limit() - Integer.BYTES;
+        CRC32C checksum = new CRC32C();
+        checksum.update(content.array(), 0, Math.max(0, checksumOffset));
+        if (checksumOffset < HEADER_BYTES
+                || content.getInt(0) != magic
+                || content.getInt(checksumOffset) != (int) checksum.getValue()) {
+            throw new CorruptDataException("file " + file + " has a wrong magic number or checksum");
+        }
+        int version = content.getInt(Integer.BYTES);
+        if (version != VERSION) {
+            throw new ArimadbException(
+                    ErrorCode.UNSUPPORTED_FORMAT_VERSION,
+                    "file %s has format version %d; expected %d".formatted(file, version, VERSION));
+        }
+        return parser.parseFrom(content.array(), HEADER_BYTES, checksumOffset - HEADER_BYTES);
+    }
+
+    public static void publishFile(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(target.resolveSibling("."));
+    }
+
+    /** Syncs a directory and its direct entries. */
+    public static void syncEntries(Path directory) throws IOException {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            for (Path entry : entries) {
+                syncPath(entry);
+            }
+        }
+        syncPath(directory);
+    }
+
+    public static void syncPath(Path fileOrDirectory) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
+            channel.force(true);
+        }
+    }
+}

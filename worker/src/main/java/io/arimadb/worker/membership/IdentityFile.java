@@ -1,0 +1,72 @@
+package io.arimadb.worker.membership;
+
+import io.arimadb.rpc.proto.WorkerIdentity;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.google.common.io.MoreFiles;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.common.ErrorCode;
+import org.slf4j.LoggerFactory;
+import java.util.UUID;
+import io.arimadb.rpc.proto.JoinClusterResponse;
+import io.arimadb.storage.CorruptDataException;
+import io.arimadb.common.ArimadbException;
+import java.util.Optional;
+/**
+ * The file that ties a data directory to one cluster and one worker. A directory without it counts as a new disk,
+ * and so does one whose file is corrupt; the blocks in it remain usable as sources for repair.
+ */
+final class IdentityFile {
+    static final String FILE_NAME = "identity";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(IdentityFile.class);
+    private static final MessageFile<WorkerIdentity> FORMAT = new MessageFile<>(0x41525749, WorkerIdentity.parser());
+
+    private final Path file;
+    private volatile WorkerIdentity identity;
+
+    IdentityFile(Path dataDirectory) {
+        file = dataDirectory.resolve(FILE_NAME);
+        identity = readIdentity().orElseGet(() -> writeIdentity(
+                WorkerIdentity.newBuilder().setDiskId(UUID.randomUUID().toString()).build()));
+    }
+
+    WorkerIdentity getIdentity() {
+        return identity;
+    }
+
+    synchronized void recordRegistration(JoinClusterResponse registration) {
+        WorkerIdentity registered = identity.toBuilder()
+                .setClusterId(registration.getClusterId())
+                .setWorkerId(registration.getWorkerId())
+                .build();
+        if (!registered.equals(identity)) {
+            identity = writeIdentity(registered);
+        }
+    }
+
+    private Optional<WorkerIdentity> readIdentity() {
+        try {
+            return Files.exists(file) ? Optional.of(FORMAT.readMessage(file)) : Optional.empty();
+        } catch (CorruptDataException e) {
+            LOGGER.warn("Registering as a new disk: {}", e.getMessage());
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read " + file + ": " + e, e);
+        }
+    }
+
+    private WorkerIdentity writeIdentity(WorkerIdentity newIdentity) {
+        Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
+        try {
+            MoreFiles.createParentDirectories(file);
+            FORMAT.writeMessage(temporaryFile, newIdentity);
+            MessageFile.publishFile(temporaryFile, file);
+            return newIdentity;
+        } catch (IOException e) {
+            throw new ArimadbException(ErrorCode.IO_ERROR, "cannot write " + file + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.arimadb.worker.membership;
+
+import java.util.function.Supplier;
+import io.arimadb.rpc.proto.WorkerIdentity;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.DirectoryUpdate;
+import io.grpc.Context;
+import io.arimadb.rpc.proto.SegmentUsage;
+import java.time.Duration;
+import io.arimadb.rpc.RpcCalls;
+import io.grpc.stub.StreamObserver;
+import io.arimadb.rpc.HedgedCall;
+import java.util.List;
+import io.arimadb.common.Blocking;
+import java.util.concurrent.CountDownLatch;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import io.arimadb.rpc.RpcChannels;
+import java.util.ArrayList;
+import io.arimadb.rpc.WorkerDirectory;
+import java.nio.file.Path;
+import io.arimadb.rpc.proto.Heartbeat;
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.slf4j.Logger;
+import io.arimadb.rpc.proto.JoinClusterRequest;
+import java.util.Collections;
+import io.arimadb.common.ErrorCode;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.ThreadLocalRandom;
+import io.arimadb.rpc.proto.JoinClusterResponse;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.rpc.proto.MembershipServiceGrpc;
+import java.util.HashMap;
+/**
+ * Registers this worker, sends heartbeats to every coordinator and keeps the worker directory current.
+ *
+ * <p>Heartbeats use platform threads, so that they do not queue behind virtual threads on a busy one-core machine.
+ */
+public final class WorkerMembership implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerMembership.class);
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration JOIN_HEDGE_DELAY = Duration.ofSeconds(3);
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
+
+    private final long bootId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    /** Canceling it ends all calls and threads. */
+    private final Context.CancellableContext context = Context.ROOT.withCancellation();
+
+    private final IdentityFile identityFile;
+    private final NodeAddress address;
+    private final RpcChannels channels;
+    private final WorkerDirectory directory;
+    private final Supplier<List<SegmentUsage>> segmentUsage;
+    private final LongSupplier lostBlockCount;
+    private volatile long directoryVersion;
+
+    /** Loads or creates the identity file in {@code dataDirectory}. Nothing is sent before {@link #joinCluster}. */
+    public WorkerMembership(
+            Path dataDirectory,
+            NodeAddress advertisedAddress,
+            RpcChannels channels,
+            WorkerDirectory directory,
+            Supplier<List<SegmentUsage>> segmentUsage,
+            LongSupplier lostBlockCount) {
+        this.identityFile = new IdentityFile(dataDirectory);
+        this.address = advertisedAddress;
+        this.channels = channels;
+        this.directory = directory;
+        this.segmentUsage = segmentUsage;
+        this.lostBlockCount = lostBlockCount;
+    }
+
+    /** Starts registration and heartbeats in the background. Both are retried until {@link #close}. */
+    public void joinCluster(List<NodeAddress> coordinators) {
+        List<NodeAddress> candidates = new ArrayList<>(coordinators);
+        Collections.shuffle(candidates);
+        startRetryLoop("registration", () -> {
+            register(candidates);
+            LOGGER.info("Registered as worker {} at {}", getWorkerId(), address);
+            for (NodeAddress coordinator : coordinators) {
+                startRetryLoop("heartbeats to " + coordinator, () -> sendHeartbeats(coordinator));
+            }
+        });
+    }
+
+    /** Returns whether a coordinator has accepted a heartbeat of this process. */
+    public boolean isJoined() {
+        return directoryVersion > 0;
+    }
+
+    /** Returns this worker's id, or 0 before the first registration of its data directory. */
+    public int getWorkerId() {
+        return identityFile.getIdentity().getWorkerId();
+    }
+
+    @Override
+    public void close() {
+        context.close();
+    }
+
+    private void startRetryLoop(String name, Runnable action) {
+        Thread.ofPlatform().name(name).daemon().start(context.wrap(() -> retryUntilSuccess(name, action)));
+    }
+
+    private void retryUntilSuccess(String name, Runnable action) {
+        ErrorCode loggedCode = null;
+        while (!context.isCancelled()) {
+            try {
+                action.run();
+                return;
+            } catch (RuntimeException e) {
+                ArimadbException failure = RpcCalls.toException(e);
+                if (failure.getCode() != loggedCode && !context.isCancelled()) {
+                    LOGGER.warn("Retrying {}: {}", name, failure.getMessage());
+                    loggedCode = failure.getCode();
+                }
+                Blocking.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    private void register(List<NodeAddress> coordinators) {
+        WorkerIdentity identity = identityFile.getIdentity();
+        JoinClusterRequest request = JoinClusterRequest.newBuilder()
+                .setClusterId(identity.getClusterId())
+                .setDiskId(identity.getDiskId())
+                .setAddress(address.toString())
+                .build();
+        JoinClusterResponse response = HedgedCall.call(
+                coordinators,
+                JOIN_HEDGE_DELAY,
+                coordinator -> MembershipServiceGrpc.newBlockingStub(channels.getChannel(coordinator))
+                        .withDeadlineAfter(JOIN_TIMEOUT)
+                        .joinCluster(request));
+        if (!context.isCancelled()) {
+            identityFile.recordRegistration(response);
+        }
+    }
+
+    /** Sends heartbeats on one stream until it fails, and throws that failure. */
+    private void sendHeartbeats(NodeAddress coordinator) {
+        DirectoryObserver observer = new DirectoryObserver();
+        StreamObserver<Heartbeat> heartbeats =
+                MembershipServiceGrpc.newStub(channels.getChannel(coordinator)).sendHeartbeats(observer);
+        try {
+            do {
+                heartbeats.onNext(createHeartbeat());
+            } while (!Uninterruptibles.awaitUninterruptibly(observer.ended, HEARTBEAT_INTERVAL));
+        } finally {
+            heartbeats.onCompleted();
+        }
+        if (observer.failure.getCode() == ErrorCode.UNDEFINED_OBJECT) {
+            register(List.of(coordinator));
+        }
+        throw observer.failure;
+    }
+
+    private Heartbeat createHeartbeat() {
+        WorkerIdentity identity = identityFile.getIdentity();
+        return Heartbeat.newBuilder()
+                .setWorkerId(identity.getWorkerId())
+                .setDiskId(identity.getDiskId())
+                .setAddress(address.toString())
+                .setBootId(bootId)
+                .setCoreCount(Runtime.getRuntime().availableProcessors())
+                .addAllSegments(segmentUsage.get())
+                .setLostBlockCount(lostBlockCount.getAsLong())
+                .setDirectoryVersion(directoryVersion)
+                .build();
+    }
+
+    /** An update that is older than the directory comes from a lagging coordinator, and is ignored. */
+    private synchronized void applyUpdate(DirectoryUpdate update) {
+        if (update.getVersion() > directoryVersion) {
+            Map<Integer, NodeAddress> addresses = new HashMap<>(directory.getAddresses());
+            update.getAddressesMap().forEach((workerId, text) -> addresses.put(workerId, NodeAddress.parse(text)));
+            directory.update(addresses);
+            directoryVersion = update.getVersion();
+        }
+    }
+
+    private final class DirectoryObserver implements StreamObserver<DirectoryUpdate> {
+        final CountDownLatch ended = new CountDownLatch(1);
+        ArimadbException failure = new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator ended the stream");
+
+        @Override
+        public void onNext(DirectoryUpdate update) {
+            applyUpdate(update);
+        }
+
+        @Override
+        public void onError(Throwable cause) {
+            failure = RpcCalls.toException(cause);
+            ended.countDown();
+        }
+
+        @Override
+        public void onCompleted() {
+            ended.countDown();
+        }
+    }
+}
