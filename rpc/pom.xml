@@ -10,6 +10,10 @@
   <dependencies>
     <dependency>
       <groupId>io.arimadb</groupId>
+      <artifactId>arimadb-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.arimadb</groupId>
       <artifactId>arimadb-storage</artifactId>
     </dependency>
     <dependency>

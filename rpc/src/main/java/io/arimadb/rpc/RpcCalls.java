@@ -85,7 +85,7 @@ public final class RpcCalls {
     }
 
     /**
-     * Returns the remote handler's exception. A transport failure or timeout becomes {@code UNAVAILABLE}, and an
+     * Returns the remote handler's exception. A transport failure or timeout becomes {@link NoResponseException}, and an
      * interruption of the calling thread {@code QUERY_CANCELED}.
      */
     public static ArimadbException toException(Throwable failure) {
@@ -111,11 +111,7 @@ public final class RpcCalls {
         Metadata trailers = Status.trailersFromThrowable(failure);
         String codeName = trailers == null ? null : trailers.get(ERROR_CODE);
         if (codeName == null) {
-            return new ArimadbException(
-                    ErrorCode.UNAVAILABLE,
-                    "a node did not respond: "
-                            + Throwables.getRootCause(failure).getMessage(),
-                    failure);
+            return new NoResponseException(failure);
         }
         ErrorCode code = Enums.getIfPresent(ErrorCode.class, codeName).or(ErrorCode.INTERNAL_ERROR);
         return new ArimadbException(code, String.valueOf(status.getDescription()), failure);

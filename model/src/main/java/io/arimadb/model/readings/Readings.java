@@ -26,7 +26,7 @@ public record Readings(long[] keys, double[] values, int count) {
         gaps.check(options.onGap(), statistics, keyFormatter);
         return new Series(
                 options.onGap() == OnGap.INTERPOLATE
-                        ? selected.interpolateGaps(statistics.getKeyStep(), null)
+                        ? selected.interpolateGaps(statistics.getKeyStep(), null).values
                         : Arrays.copyOf(selected.values, selected.count),
                 gaps.occurrences().count(),
                 statistics.last().key(),
@@ -103,29 +103,33 @@ public record Readings(long[] keys, double[] values, int count) {
     }
 
     /**
-     * Returns the values with every gap filled linearly. The times must be distinct.
+     * Returns these readings with every gap filled linearly. The times must be distinct.
      *
      * @param previous the reading before these; the gap that follows it is filled too
      */
-    public double[] interpolateGaps(long keyStep, @Nullable Reading previous) {
+    public Readings interpolateGaps(long keyStep, @Nullable Reading previous) {
         if (count == 0) {
-            return new double[0];
+            return this;
         }
         long previousKey = previous == null ? keys[0] : previous.key();
         double previousValue = previous == null ? values[0] : previous.value();
         Gaps gaps = Gaps.findBetween(previousKey, keys[0], keyStep).append(findGaps(keyStep));
-        double[] filled = new double[Math.toIntExact(count + gaps.missingCount())];
+        long[] filledKeys = new long[Math.toIntExact(count + gaps.missingCount())];
+        double[] filledValues = new double[filledKeys.length];
         int filledCount = 0;
         for (int i = 0; i < count; i++) {
-            long missingCount = Gaps.countMissing(getDistance(previousKey, keys[i]), keyStep);
-            for (long j = 1; j <= missingCount; j++) {
-                filled[filledCount++] = previousValue + (values[i] - previousValue) * j / (missingCount + 1);
+            long distance = getDistance(previousKey, keys[i]);
+            long stepCount = Gaps.countMissing(distance, keyStep) + 1;
+            for (long step = 1; step < stepCount; step++) {
+                filledKeys[filledCount] = previousKey + distance / stepCount * step;
+                filledValues[filledCount++] = previousValue + (values[i] - previousValue) * step / stepCount;
             }
             previousKey = keys[i];
             previousValue = values[i];
-            filled[filledCount++] = previousValue;
+            filledKeys[filledCount] = previousKey;
+            filledValues[filledCount++] = previousValue;
         }
-        return filled;
+        return new Readings(filledKeys, filledValues, filledCount);
     }
 
     static long getDistance(long key, long nextKey) {

@@ -1,0 +1,132 @@
+package io.arimadb.coordinator.chunk;
+
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.proto.CopyChunksRequest;
+import io.arimadb.rpc.proto.SegmentUsage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Gives each chunk a second copy on a random worker, so that a late worker's share can be hedged on many others, and
+ * returns chunks to a home worker that lost them. Each round, a worker sends and receives at most one small batch, which
+ * leaves most of its network and processor to searches.
+ */
+final class ChunkCopier {
+    private static final int BATCH_ROWS = 1 << 19;
+    private static final int BATCH_CHUNKS = 64;
+    /** A second copy must not displace a first one. */
+    private static final double MAX_MEMORY_SHARE = 0.9;
+
+    private final ChunkCluster cluster;
+    private final ChunkRegistry registry;
+    /** Guarded by the registry. */
+    private final Set<Batch> runningBatches = new HashSet<>();
+
+    ChunkCopier(ChunkCluster cluster, ChunkRegistry registry) {
+        this.cluster = cluster;
+        this.registry = registry;
+    }
+
+    /** Returns this round's copies, which the caller must run. */
+    List<Runnable> planCopies(WorkerSet workers) {
+        List<Integer> shuffledIds = new ArrayList<>(workers.getPlacementTargets());
+        shuffledIds.removeIf(workerId -> !hasFreeMemory(workers.getStatus(workerId)));
+        Collections.shuffle(shuffledIds);
+        SequencedSet<Integer> idleTargetIds = new LinkedHashSet<>(shuffledIds);
+        Set<Integer> busySourceIds = new HashSet<>();
+        Map<Integer, Batch> batchesBySource = new LinkedHashMap<>();
+        synchronized (registry) {
+            for (Batch batch : runningBatches) {
+                idleTargetIds.remove(batch.target.id());
+                busySourceIds.add(batch.sourceId);
+            }
+            for (Chunk chunk : registry.getChunks()) {
+                List<Integer> holders = chunk.getHolders(workers);
+                if (holders.isEmpty()
+                        || chunk.storedRowCount == 0
+                        || !chunk.buildsByWorker.isEmpty()
+                        || busySourceIds.contains(holders.getFirst())) {
+                    continue;
+                }
+                Integer homeId = chunk.homeWorkerId;
+                boolean returnsHome = homeId != null && workers.isPreferred(homeId) && !holders.contains(homeId);
+                if (returnsHome || holders.size() == 1) {
+                    int sourceId = holders.getFirst();
+                    Predicate<Integer> isTarget =
+                            workerId -> returnsHome ? workerId.equals(homeId) : workerId != sourceId;
+                    Batch batch = batchesBySource.computeIfAbsent(
+                            sourceId,
+                            _ -> idleTargetIds.stream()
+                                    .filter(isTarget)
+                                    .findFirst()
+                                    .map(targetId -> new Batch(sourceId, workers.getStatus(targetId)))
+                                    .orElse(null));
+                    if (batch != null && isTarget.test(batch.target.id())) {
+                        idleTargetIds.remove(batch.target.id());
+                        batch.addIfNotFull(chunk);
+                    }
+                }
+            }
+            runningBatches.addAll(batchesBySource.values());
+        }
+        return List.copyOf(batchesBySource.values());
+    }
+
+    private static boolean hasFreeMemory(WorkerStatus worker) {
+        long usedBytes = worker.segments().stream()
+                .mapToLong(SegmentUsage::getMemoryUsedBytes)
+                .sum();
+        return usedBytes < MAX_MEMORY_SHARE * worker.getMemoryBudgetBytes();
+    }
+
+    private final class Batch implements Runnable {
+        final int sourceId;
+        final WorkerStatus target;
+        final List<Chunk> chunks = new ArrayList<>();
+        long rowCount;
+
+        Batch(int sourceId, WorkerStatus target) {
+            this.sourceId = sourceId;
+            this.target = target;
+        }
+
+        void addIfNotFull(Chunk chunk) {
+            if (rowCount < BATCH_ROWS && chunks.size() < BATCH_CHUNKS) {
+                chunks.add(chunk);
+                rowCount += chunk.storedRowCount;
+            }
+        }
+
+        @Override
+        public void run() {
+            CopyChunksRequest.Builder request = CopyChunksRequest.newBuilder().setSourceWorkerId(sourceId);
+            chunks.forEach(chunk -> request.addIds(chunk.id));
+            try {
+                List<Boolean> copied = cluster.client()
+                        .call(target.id(), stub -> stub.copyChunks(request.build()))
+                        .getCopiedList();
+                synchronized (registry) {
+                    for (int i = 0; i < chunks.size(); i++) {
+                        if (copied.get(i)) {
+                            chunks.get(i).bootIdsByHolder.put(target.id(), target.bootId());
+                        } else {
+                            chunks.get(i).bootIdsByHolder.remove(sourceId);
+                        }
+                    }
+                }
+            } finally {
+                synchronized (registry) {
+                    runningBatches.remove(this);
+                }
+            }
+        }
+    }
+}

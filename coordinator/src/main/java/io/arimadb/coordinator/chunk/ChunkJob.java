@@ -1,0 +1,18 @@
+package io.arimadb.coordinator.chunk;
+
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.util.List;
+
+/** An idempotent operation on each of some chunks, which are known by their index in {@link #getChunks()}. */
+public interface ChunkJob {
+    List<Chunk> getChunks();
+
+    /** Returns the request for one worker's ascending {@code indexes}. Called concurrently, and may block. */
+    ProcessChunksRequest.Builder createRequest(List<Integer> indexes);
+
+    /** Takes the results of a response. Some may be for chunks that are done already. */
+    void acceptResponse(ProcessChunksResponse response);
+
+    boolean isDone(int index);
+}

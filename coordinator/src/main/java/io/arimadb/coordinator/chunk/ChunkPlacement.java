@@ -1,0 +1,188 @@
+package io.arimadb.coordinator.chunk;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.storage.KeyRangeSet;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the worker that processes each chunk, and has it build the chunk if it does not hold it. A build is shared by
+ * all who need it, so concurrent searches on a cold series cause one redistribution. Thread-safe.
+ */
+final class ChunkPlacement {
+    private final ChunkCluster cluster;
+    private final ChunkRegistry registry;
+    private final Executor buildExecutor;
+    private int nextTargetIndex;
+
+    /**
+     * One worker's share of a job.
+     *
+     * @param builds to be awaited before the chunks are processed
+     */
+    record Assignment(int workerId, List<Integer> indexes, Set<Future<?>> builds) {}
+
+    ChunkPlacement(ChunkCluster cluster, ChunkRegistry registry, Executor buildExecutor) {
+        this.cluster = cluster;
+        this.registry = registry;
+        this.buildExecutor = buildExecutor;
+    }
+
+    /** Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}. */
+    Collection<Assignment> assignChunks(
+            SeriesContext context, List<Chunk> chunks, List<Integer> indexes, WorkerSet workers) {
+        if (workers.getLiveWorkers().isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+        }
+        synchronized (registry) {
+            List<Chunk> selected = Lists.transform(indexes, chunks::get);
+            int[] workerIds = chooseWorkers(selected, workers);
+            startBuilds(context, selected, workerIds, workers);
+            Map<Integer, Assignment> assignments = new LinkedHashMap<>();
+            for (int i = 0; i < workerIds.length; i++) {
+                Assignment assignment = assignments.computeIfAbsent(
+                        workerIds[i], workerId -> new Assignment(workerId, new ArrayList<>(), new HashSet<>()));
+                assignment.indexes.add(indexes.get(i));
+                Future<?> build = selected.get(i).buildsByWorker.get(workerIds[i]);
+                if (build != null) {
+                    assignment.builds.add(build);
+                }
+            }
+            return assignments.values();
+        }
+    }
+
+    /** Returns whether {@code workers} hold all the chunks, so that processing them there needs no build. */
+    boolean areAllHeld(List<Chunk> chunks, WorkerSet workers) {
+        synchronized (registry) {
+            return chunks.stream().noneMatch(chunk -> chunk.getHolders(workers).isEmpty());
+        }
+    }
+
+    void removeHolder(Chunk chunk, int workerId) {
+        synchronized (registry) {
+            chunk.bootIdsByHolder.remove(workerId);
+        }
+    }
+
+    /** Spreads the chunks that have no suitable worker yet in consecutive runs of equal row counts. */
+    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
+        int[] workerIds = new int[chunks.size()];
+        List<Integer> unplacedIndexes = new ArrayList<>();
+        long unplacedRowCount = 0;
+        for (int i = 0; i < workerIds.length; i++) {
+            Integer workerId = findWorker(chunks.get(i), workers);
+            if (workerId != null) {
+                workerIds[i] = workerId;
+            } else {
+                unplacedIndexes.add(i);
+                unplacedRowCount += chunks.get(i).storedRowCount;
+            }
+        }
+        List<Integer> targets = workers.getPlacementTargets();
+        int targetCount = Math.min(targets.size(), unplacedIndexes.size());
+        long placedRowCount = 0;
+        for (int index : unplacedIndexes) {
+            Chunk chunk = chunks.get(index);
+            int offset = (int) ((placedRowCount + chunk.storedRowCount / 2) * targetCount / unplacedRowCount);
+            workerIds[index] = targets.get((nextTargetIndex + offset) % targets.size());
+            placedRowCount += chunk.storedRowCount;
+            if (chunk.homeWorkerId == null) {
+                chunk.homeWorkerId = workerIds[index];
+            }
+        }
+        nextTargetIndex = (nextTargetIndex + targetCount) % targets.size();
+        return workerIds;
+    }
+
+    private static @Nullable Integer findWorker(Chunk chunk, WorkerSet workers) {
+        List<Integer> candidates = chunk.getHolders(workers);
+        for (int builderId : chunk.buildsByWorker.keySet()) {
+            if (workers.isLive(builderId)) {
+                candidates.add(builderId);
+            }
+        }
+        for (int workerId : candidates) {
+            if (workers.isPreferred(workerId)) {
+                return workerId;
+            }
+        }
+        if (!candidates.isEmpty()) {
+            return candidates.getFirst();
+        }
+        return chunk.homeWorkerId != null && workers.isPreferred(chunk.homeWorkerId) ? chunk.homeWorkerId : null;
+    }
+
+    private void startBuilds(SeriesContext context, List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
+        Map<Integer, List<Chunk>> absentByWorker = new LinkedHashMap<>();
+        for (int i = 0; i < workerIds.length; i++) {
+            Chunk chunk = chunks.get(i);
+            if (!chunk.getHolders(workers).contains(workerIds[i]) && !chunk.buildsByWorker.containsKey(workerIds[i])) {
+                absentByWorker
+                        .computeIfAbsent(workerIds[i], _ -> new ArrayList<>())
+                        .add(chunk);
+            }
+        }
+        if (absentByWorker.isEmpty()) {
+            return;
+        }
+        List<Chunk> allAbsent =
+                absentByWorker.values().stream().flatMap(List::stream).toList();
+        BlockSources sources = new BlockSources(cluster, context.getSnapshot(), getKeys(allAbsent));
+        absentByWorker.forEach((workerId, absent) -> {
+            long bootId = workers.getStatus(workerId).bootId();
+            FutureTask<?> build =
+                    new FutureTask<>(() -> buildChunks(context, sources, workerId, bootId, absent), workerId);
+            buildExecutor.execute(build);
+            absent.forEach(chunk -> chunk.buildsByWorker.put(workerId, build));
+        });
+    }
+
+    private void buildChunks(
+            SeriesContext context, BlockSources sources, int workerId, long bootId, List<Chunk> chunks) {
+        try {
+            BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
+                    .setQueueKey(context.getQueueKey())
+                    .addAllSources(sources.listForReader(workerId, getKeys(chunks)));
+            chunks.forEach(chunk -> request.addChunks(
+                    PlannedChunk.newBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount)));
+            BuildChunksResponse response = cluster.client().call(workerId, stub -> stub.buildChunks(request.build()));
+            synchronized (registry) {
+                for (int i = 0; i < chunks.size(); i++) {
+                    Map<Integer, Long> holders = chunks.get(i).bootIdsByHolder;
+                    if (holders.isEmpty()) {
+                        context.addBytesRedistributed(response.getFetchedByteCounts(i));
+                    }
+                    holders.put(workerId, bootId);
+                }
+            }
+            Metrics.counter("arimadb.redistribution.bytes")
+                    .increment(response.getFetchedByteCountsList().stream()
+                            .mapToDouble(Long::doubleValue)
+                            .sum());
+        } finally {
+            synchronized (registry) {
+                chunks.forEach(chunk -> chunk.buildsByWorker.remove(workerId));
+            }
+        }
+    }
+
+    private static KeyRangeSet getKeys(List<Chunk> chunks) {
+        return new KeyRangeSet(Lists.transform(chunks, chunk -> chunk.interval));
+    }
+}

@@ -1,0 +1,51 @@
+package io.arimadb.coordinator.chunk;
+
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** On whose behalf chunks are built and processed. Thread-safe. */
+public final class SeriesContext {
+    private final TableSnapshot snapshot;
+    private final String owner;
+    private final Duration waitTimeout;
+    private final Consumer<String> phaseListener;
+    private final LongAdder bytesRedistributed = new LongAdder();
+    private volatile String phase = "planning";
+
+    public SeriesContext(TableSnapshot snapshot, String owner, Duration waitTimeout, Consumer<String> phaseListener) {
+        this.snapshot = snapshot;
+        this.owner = owner;
+        this.waitTimeout = waitTimeout;
+        this.phaseListener = phaseListener;
+    }
+
+    public TableSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns the unit of fair scheduling on workers. With the table in it, an analyst's short series stays quick. */
+    public String getQueueKey() {
+        return snapshot.id() + ":" + owner;
+    }
+
+    public void startPhase(String newPhase) {
+        phase = newPhase;
+        phaseListener.accept(newPhase);
+    }
+
+    /** Returns a tracker for one operation that may have to wait for workers. */
+    public Outage trackOutage() {
+        return new Outage(waitTimeout, phaseListener, () -> phaseListener.accept(phase));
+    }
+
+    /** Returns the bytes fetched to build the first copy of each chunk. Hedges and repairs do not count. */
+    public long getBytesRedistributed() {
+        return bytesRedistributed.sum();
+    }
+
+    void addBytesRedistributed(long byteCount) {
+        bytesRedistributed.add(byteCount);
+    }
+}

@@ -1,0 +1,114 @@
+package io.arimadb.coordinator.layout;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BlockSources;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.proto.BlockRun;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.CountKeysRequest;
+import io.arimadb.rpc.proto.CountKeysResponse;
+import io.arimadb.rpc.proto.KeyGrid;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each table's latest plan, so that after a write only the changed intervals are counted again. Thread-safe. */
+final class PlanCache {
+    private static final int MAX_PLAN_COUNT = 1000;
+    private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
+    private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
+    private static final int PAGES_PER_BLOCK = 1024;
+
+    private final ChunkCluster cluster;
+    private final LoadingCache<Key, Entry> entries =
+            Caffeine.newBuilder().maximumSize(MAX_PLAN_COUNT).build(_ -> new Entry());
+
+    PlanCache(ChunkCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Returns the intervals of {@link ChunkPlanner} for the context's snapshot. */
+    List<CountedInterval> getPlan(SeriesContext context, int chunkRows) {
+        TableSnapshot snapshot = context.getSnapshot();
+        Optional<KeyRange> keyExtent =
+                snapshot.getBlocks().stream().map(BlockEntry::keyRange).reduce(KeyRange::span);
+        long storedRowCount =
+                snapshot.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
+        if (keyExtent.isEmpty()
+                || (storedRowCount <= chunkRows && snapshot.tombstones().isEmpty())) {
+            return List.of(new CountedInterval(KeyRange.ALL, storedRowCount));
+        }
+        Entry entry = entries.get(new Key(snapshot.id(), chunkRows));
+        Blocking.acquire(entry.lock, 1);
+        try {
+            KeyRangeSet changedKeys = getChangedKeys(entry.snapshot, snapshot);
+            if (!changedKeys.isEmpty()) {
+                entry.plan = new ChunkPlanner(
+                                chunkRows, keyExtent.get(), storedRowCount, grids -> countKeys(context, grids))
+                        .updatePlan(entry.plan, changedKeys);
+            }
+            entry.snapshot = snapshot;
+            return entry.plan;
+        } finally {
+            entry.lock.release();
+        }
+    }
+
+    private static KeyRangeSet getChangedKeys(@Nullable TableSnapshot planned, TableSnapshot requested) {
+        if (planned == null) {
+            return KeyRangeSet.ALL;
+        }
+        return planned.version() <= requested.version()
+                ? requested.getRangesChangedSince(planned.version())
+                : planned.getRangesChangedSince(requested.version());
+    }
+
+    private long[] countKeys(SeriesContext context, List<KeyGrid> grids) {
+        List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
+        List<BlockSource> sources =
+                new BlockSources(cluster, context.getSnapshot(), new KeyRangeSet(intervals)).splitBetweenReplicas();
+        List<CountKeysResponse> responses = TaskGroup.mapConcurrently(sources, source -> {
+            CountKeysRequest request = CountKeysRequest.newBuilder()
+                    .setQueueKey(context.getQueueKey())
+                    .addAllGrids(grids)
+                    .addAllBlocks(source.getBlocksList())
+                    .build();
+            long pageCount = Math.min(intervals.size(), PAGES_PER_BLOCK)
+                    * source.getBlocksList().stream()
+                            .mapToLong(BlockRun::getSequencesCount)
+                            .sum();
+            Duration hedgeDelay = MINIMUM_HEDGE_DELAY.plus(HEDGE_DELAY_PER_PAGE.multipliedBy(pageCount));
+            return cluster.client().callAny(source.getWorkerIdsList(), hedgeDelay, stub -> stub.countKeys(request));
+        });
+        long[] rowCounts = new long[intervals.size()];
+        for (CountKeysResponse response : responses) {
+            for (int i = 0; i < rowCounts.length; i++) {
+                rowCounts[i] += response.getRowCounts(i);
+            }
+        }
+        return rowCounts;
+    }
+
+    private record Key(long tableId, int chunkRows) {}
+
+    private static final class Entry {
+        final Semaphore lock = new Semaphore(1, true);
+
+        @Nullable
+        TableSnapshot snapshot;
+
+        List<CountedInterval> plan = ChunkPlanner.EMPTY_PLAN;
+    }
+}

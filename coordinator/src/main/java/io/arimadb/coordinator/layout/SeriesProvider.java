@@ -1,0 +1,132 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.ChunkDispatcher;
+import io.arimadb.coordinator.chunk.ChunkMaintenance;
+import io.arimadb.coordinator.chunk.ChunkRegistry;
+import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.layout.SeriesAssembler.AssembledSeries;
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.pass.PassBatcher;
+import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.ChunkLimits;
+import io.arimadb.storage.KeyRange;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Turns table snapshots into sorted, distributed series, for the driver of one epoch. Thread-safe. */
+public final class SeriesProvider implements AutoCloseable {
+    private static final long SCAN_NANOS_PER_ROW = 3;
+    private static final long MIN_COLLECTION_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long MAX_COLLECTION_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long MESSAGE_NANOS = 100_000;
+
+    private final ExecutorService backgroundExecutor = Executors.newVirtualThreadPerTaskExecutor();
+    private final StatisticCache statistics = new StatisticCache();
+    private final ChunkCluster cluster;
+    private final ChunkRegistry registry;
+    private final ChunkDispatcher dispatcher;
+    private final ChunkMaintenance maintenance;
+    private final PlanCache plans;
+
+    /** Does not block. */
+    public SeriesProvider(Catalog catalog, Membership membership, WorkerDirectory directory, long epoch) {
+        cluster = new ChunkCluster(catalog, membership, new ChunkClient(directory, new WorkerHealth()), epoch);
+        registry = new ChunkRegistry(catalog);
+        dispatcher = new ChunkDispatcher(cluster, registry, backgroundExecutor);
+        plans = new PlanCache(cluster);
+        maintenance = new ChunkMaintenance(cluster, registry, backgroundExecutor);
+        backgroundExecutor.execute(maintenance::run);
+    }
+
+    /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
+    public DistributedSeries open(SeriesRequest request) {
+        SeriesContext context =
+                new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
+        context.startPhase("planning");
+        List<CountedInterval> intervals = planIntervals(context, request);
+        long rowCount = ChunkPlanner.sumRowCounts(intervals);
+        Collection<WorkerStatus> workers = context.trackOutage().retry(() -> findCapacity(rowCount));
+        maintenance.awaitInventory();
+        List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
+        try {
+            context.startPhase("redistributing");
+            AssembledSeries series =
+                    new SeriesAssembler(dispatcher, context, request.rowOptions()).assembleSeries(chunks);
+            context.startPhase("fitting");
+            PassRunner runner = new PassRunner(dispatcher, context, series.sequence(), cluster.epoch());
+            PassBatcher batcher = new PassBatcher(runner, estimatePassDuration(rowCount, chunks.size(), workers));
+            return new DistributedSeries(
+                    new DistributedSeries.Shared(series, runner, batcher, statistics),
+                    _ -> {},
+                    () -> registry.releaseChunks(chunks));
+        } catch (RuntimeException e) {
+            registry.releaseChunks(chunks);
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        backgroundExecutor.shutdownNow();
+    }
+
+    private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {
+        int chunkRows = Math.min(request.chunkRows(), ChunkLimits.MAX_ROW_COUNT);
+        KeyRange selectedKeys = new KeyRange(
+                request.rowOptions().firstKey(), request.rowOptions().lastKey());
+        List<CountedInterval> intervals = context.trackOutage().retry(() -> plans.getPlan(context, chunkRows)).stream()
+                .filter(interval -> interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
+                .toList();
+        for (CountedInterval interval : intervals) {
+            if (interval.rowCount() > ChunkLimits.MAX_ROW_COUNT) {
+                String time = request.snapshot()
+                        .schema()
+                        .getTimeColumn()
+                        .type()
+                        .formatKey(interval.range().firstKey());
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "duplicate time %s has %s rows; the limit for one time is %s"
+                                .formatted(time, interval.rowCount(), ChunkLimits.MAX_ROW_COUNT));
+            }
+        }
+        return intervals;
+    }
+
+    /** Returns the live workers if their memory and disks can hold a series. */
+    private Collection<WorkerStatus> findCapacity(long rowCount) {
+        Collection<WorkerStatus> workers = cluster.getWorkers().getLiveWorkers();
+        long capacityBytes = workers.stream()
+                .mapToLong(
+                        worker -> worker.getMemoryBudgetBytes() + ChunkLimits.getSpillBudget(worker.getFreeDiskBytes()))
+                .sum();
+        if (rowCount * Double.BYTES > capacityBytes) {
+            throw new ArimadbException(
+                    ErrorCode.INSUFFICIENT_RESOURCES,
+                    "the series needs %s bytes, and the %s live workers have capacity for %s in memory and on disk"
+                            .formatted(rowCount * Double.BYTES, workers.size(), capacityBytes));
+        }
+        return workers;
+    }
+
+    /** A fit waits for the others at most as long as a pass of its own would take. */
+    private static Duration estimatePassDuration(long rowCount, int chunkCount, Collection<WorkerStatus> workers) {
+        int coreCount = workers.stream().mapToInt(WorkerStatus::coreCount).sum();
+        long scanNanos = SCAN_NANOS_PER_ROW * rowCount / Math.max(1, Math.min(coreCount, chunkCount));
+        long fanOutNanos = MESSAGE_NANOS * Math.min(workers.size(), chunkCount);
+        return Duration.ofNanos(Math.clamp(scanNanos + fanOutNanos, MIN_COLLECTION_NANOS, MAX_COLLECTION_NANOS));
+    }
+}

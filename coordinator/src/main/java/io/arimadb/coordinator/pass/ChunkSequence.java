@@ -1,0 +1,66 @@
+package io.arimadb.coordinator.pass;
+
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkReference;
+import io.arimadb.rpc.chunk.MergeNode;
+import java.util.Arrays;
+import java.util.List;
+
+/** The non-empty chunks of a series in order, with their positions and identities. Immutable. */
+public final class ChunkSequence {
+    private final List<ChunkReference> references;
+    private final List<Chunk> chunks;
+    private final long[] firstRowIndexes;
+    private final long[] digestPrefixSums;
+
+    public ChunkSequence(List<ChunkReference> references, List<Integer> rowCounts) {
+        this.references = List.copyOf(references);
+        this.chunks = references.stream().map(ChunkReference::chunk).toList();
+        firstRowIndexes = new long[references.size() + 1];
+        digestPrefixSums = new long[references.size() + 1];
+        for (int i = 0; i < references.size(); i++) {
+            firstRowIndexes[i + 1] = firstRowIndexes[i] + rowCounts.get(i);
+            digestPrefixSums[i + 1] = digestPrefixSums[i]
+                    + MergeNode.computeDigest(references.get(i).view(), firstRowIndexes[i]);
+        }
+    }
+
+    public List<Chunk> getChunks() {
+        return chunks;
+    }
+
+    public long getRowCount() {
+        return firstRowIndexes[chunks.size()];
+    }
+
+    public int getChunkRowCount(int chunkIndex) {
+        return (int) (firstRowIndexes[chunkIndex + 1] - firstRowIndexes[chunkIndex]);
+    }
+
+    /** Returns a digest that two series share only if they have the same values in the same chunks. */
+    public long getDigest() {
+        return digestPrefixSums[chunks.size()];
+    }
+
+    ChunkReference getReference(int chunkIndex) {
+        return references.get(chunkIndex);
+    }
+
+    long getFirstRowIndex(int chunkIndex) {
+        return firstRowIndexes[chunkIndex];
+    }
+
+    int findChunkIndex(long rowIndex) {
+        int index = Arrays.binarySearch(firstRowIndexes, rowIndex);
+        return index >= 0 ? index : -index - 2;
+    }
+
+    /** Returns whether {@code node} was computed from exactly this series' chunks in its range. */
+    boolean matchesNode(MergeNode node) {
+        int first = node.firstChunkIndex();
+        int end = node.getEndChunkIndex();
+        return end <= chunks.size()
+                && node.identityDigest() == digestPrefixSums[end] - digestPrefixSums[first]
+                && node.rowCount() == firstRowIndexes[end] - firstRowIndexes[first];
+    }
+}

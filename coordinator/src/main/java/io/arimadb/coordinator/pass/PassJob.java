@@ -1,0 +1,57 @@
+package io.arimadb.coordinator.pass;
+
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkJob;
+import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.proto.PassId;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.util.List;
+import java.util.function.Function;
+
+/** Collects one pass. A result of another pass, or of other chunks than the series', is ignored and computed again. */
+final class PassJob implements ChunkJob {
+    private final PassId passId;
+    private final ChunkSequence sequence;
+    private final Function<List<Integer>, ProcessChunksRequest.Builder> requestFactory;
+    private final MergeTree tree = new MergeTree();
+
+    PassJob(
+            PassId passId,
+            ChunkSequence sequence,
+            Function<List<Integer>, ProcessChunksRequest.Builder> requestFactory) {
+        this.passId = passId;
+        this.sequence = sequence;
+        this.requestFactory = requestFactory;
+    }
+
+    @Override
+    public List<Chunk> getChunks() {
+        return sequence.getChunks();
+    }
+
+    @Override
+    public ProcessChunksRequest.Builder createRequest(List<Integer> indexes) {
+        return requestFactory.apply(indexes).setPassId(passId);
+    }
+
+    @Override
+    public void acceptResponse(ProcessChunksResponse response) {
+        if (response.getPassId().equals(passId)) {
+            response.getNodesList().stream()
+                    .map(MergeNode::fromMessage)
+                    .filter(sequence::matchesNode)
+                    .forEach(tree::addNode);
+        }
+    }
+
+    @Override
+    public boolean isDone(int index) {
+        return tree.containsChunk(index);
+    }
+
+    MergeNode getRoot() {
+        return tree.getRoot(getChunks().size());
+    }
+}

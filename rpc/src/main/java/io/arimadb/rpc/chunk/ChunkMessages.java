@@ -1,0 +1,132 @@
+package io.arimadb.rpc.chunk;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.model.readings.Gaps;
+import io.arimadb.model.readings.Occurrences;
+import io.arimadb.model.readings.Reading;
+import io.arimadb.model.readings.ReadingStatistics;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.rpc.proto.ChunkDescription;
+import io.arimadb.rpc.proto.ChunkTaskMessage;
+import io.arimadb.rpc.proto.KeyGrid;
+import io.arimadb.rpc.proto.OccurrencesMessage;
+import io.arimadb.rpc.proto.ReadingMessage;
+import io.arimadb.storage.KeyRange;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Converts between the messages of {@code chunks.proto} and the types that they carry. */
+public final class ChunkMessages {
+    private ChunkMessages() {}
+
+    public static ByteString encodeDoubles(double[] values) {
+        ByteBuffer buffer = ByteBuffer.allocate(values.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        buffer.asDoubleBuffer().put(values);
+        return UnsafeByteOperations.unsafeWrap(buffer.array());
+    }
+
+    public static double[] decodeDoubles(ByteString bytes) {
+        double[] values = new double[bytes.size() / Double.BYTES];
+        bytes.asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asDoubleBuffer()
+                .get(values);
+        return values;
+    }
+
+    /** Encodes each array, or returns an empty list if all are empty. */
+    public static List<ByteString> encodeArrays(List<double[]> arrays) {
+        return arrays.stream().allMatch(array -> array.length == 0)
+                ? List.of()
+                : arrays.stream().map(ChunkMessages::encodeDoubles).toList();
+    }
+
+    public static List<double[]> decodeArrays(List<ByteString> encoded, int arrayCount) {
+        return encoded.isEmpty()
+                ? Collections.nCopies(arrayCount, new double[0])
+                : encoded.stream().map(ChunkMessages::decodeDoubles).toList();
+    }
+
+    /** Returns the intervals of all grids, in order. */
+    public static List<KeyRange> listIntervals(List<KeyGrid> grids) {
+        List<KeyRange> intervals = new ArrayList<>();
+        for (KeyGrid grid : grids) {
+            long width = 1L << grid.getWidthLog2();
+            for (int i = 0; i < grid.getIntervalCount(); i++) {
+                long firstKey = grid.getFirstKey() + i * width;
+                intervals.add(new KeyRange(firstKey, firstKey + width - 1));
+            }
+        }
+        return intervals;
+    }
+
+    public static ChunkTaskMessage toMessage(ChunkTask task) {
+        return ChunkTaskMessage.newBuilder()
+                .setOperation(task.operation())
+                .setHistoryLength(task.historyLength())
+                .setParameters(encodeDoubles(task.parameters()))
+                .build();
+    }
+
+    public static ReadingMessage toMessage(Reading reading) {
+        return ReadingMessage.newBuilder()
+                .setKey(reading.key())
+                .setValue(reading.value())
+                .build();
+    }
+
+    public static ChunkDescription toMessage(ReadingStatistics statistics, Gaps gaps) {
+        return ChunkDescription.newBuilder()
+                .setKeyCount(statistics.keyCount())
+                .setFirstKey(statistics.firstKey())
+                .setLast(toMessage(statistics.last()))
+                .setMinimumStep(statistics.minimumStep())
+                .setMinimumStepKey(statistics.minimumStepKey())
+                .setMaximumStep(statistics.maximumStep())
+                .setDuplicates(toMessage(statistics.duplicates()))
+                .setNonFiniteValues(toMessage(statistics.nonFiniteValues()))
+                .setGaps(toMessage(gaps.occurrences()))
+                .setMissingCount(gaps.missingCount())
+                .build();
+    }
+
+    private static OccurrencesMessage toMessage(Occurrences occurrences) {
+        return OccurrencesMessage.newBuilder()
+                .setCount(occurrences.count())
+                .setFirstKey(occurrences.firstKey())
+                .build();
+    }
+
+    public static ChunkTask toTask(ChunkTaskMessage message) {
+        return new ChunkTask(
+                message.getOperation(), message.getHistoryLength(), decodeDoubles(message.getParameters()));
+    }
+
+    public static Reading toReading(ReadingMessage message) {
+        return new Reading(message.getKey(), message.getValue());
+    }
+
+    public static ReadingStatistics toStatistics(ChunkDescription message) {
+        return new ReadingStatistics(
+                message.getKeyCount(),
+                message.getFirstKey(),
+                toReading(message.getLast()),
+                message.getMinimumStep(),
+                message.getMinimumStepKey(),
+                message.getMaximumStep(),
+                toOccurrences(message.getDuplicates()),
+                toOccurrences(message.getNonFiniteValues()));
+    }
+
+    public static Gaps toGaps(ChunkDescription message) {
+        return new Gaps(toOccurrences(message.getGaps()), message.getMissingCount());
+    }
+
+    private static Occurrences toOccurrences(OccurrencesMessage message) {
+        return new Occurrences(message.getCount(), message.getFirstKey());
+    }
+}

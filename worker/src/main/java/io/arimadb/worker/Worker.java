@@ -1,0 +1,94 @@
+package io.arimadb.worker;
+
+import io.arimadb.common.FairExecutor;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerIdCheck;
+import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.worker.block.BlockService;
+import io.arimadb.worker.block.BlockStore;
+import io.arimadb.worker.chunk.ChunkSegment;
+import io.arimadb.worker.chunk.ChunkService;
+import io.arimadb.worker.chunk.ChunkStore;
+import io.arimadb.worker.membership.WorkerMembership;
+import io.grpc.BindableService;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One worker process: a machine's segments, with their blocks and chunks, behind one RPC port. */
+public final class Worker implements AutoCloseable {
+    private final FairExecutor executor =
+            new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
+    private final BlockStore blockStore;
+    private final List<ChunkSegment> segments;
+    private final ChunkStore chunkStore;
+    private final RpcChannels channels;
+    private final RpcServer server;
+    private final WorkerMembership membership;
+
+    private Worker(WorkerConfig config) {
+        int segmentCount = config.segmentCount();
+        List<Path> directories = IntStream.range(0, segmentCount)
+                .mapToObj(index -> config.dataDirectory().resolve("segment-" + index))
+                .toList();
+        BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes());
+        blockStore = blocks;
+        segments = IntStream.range(0, segmentCount)
+                .mapToObj(index -> new ChunkSegment(
+                        directories.get(index).resolve("chunks"),
+                        config.memoryBudgetBytes() / segmentCount,
+                        () -> blocks.getBudgetBytes() / segmentCount - blocks.getUsedBytes(index)))
+                .toList();
+        chunkStore = new ChunkStore(segments);
+        channels = new RpcChannels(config.tls());
+        WorkerDirectory peers = new WorkerDirectory(channels);
+        membership = new WorkerMembership(
+                config.dataDirectory(),
+                config.advertisedAddress(),
+                channels,
+                peers,
+                this::getSegmentUsage,
+                blocks::getLostBlockCount);
+        List<BindableService> services = List.of(
+                new BlockService(blocks, peers, executor), new ChunkService(chunkStore, blocks, peers, executor));
+        server = RpcServer.start(
+                config.bindAddress().host(),
+                config.bindAddress().port(),
+                config.tls(),
+                WorkerIdCheck.interceptServices(membership::getWorkerId, services));
+        membership.joinCluster(config.coordinators());
+    }
+
+    /** Starts serving, and joins the cluster in the background. */
+    public static Worker start(WorkerConfig config) {
+        return new Worker(config);
+    }
+
+    public boolean isJoined() {
+        return membership.isJoined();
+    }
+
+    @Override
+    public void close() {
+        membership.close();
+        server.close();
+        channels.close();
+        executor.close();
+        chunkStore.close();
+        blockStore.close();
+    }
+
+    private List<SegmentUsage> getSegmentUsage() {
+        long diskBudgetBytes = blockStore.getBudgetBytes() / segments.size();
+        return IntStream.range(0, segments.size())
+                .mapToObj(index -> SegmentUsage.newBuilder()
+                        .setMemoryBudgetBytes(segments.get(index).getMemoryBudgetBytes())
+                        .setMemoryUsedBytes(segments.get(index).getMemoryUsedBytes())
+                        .setDiskBudgetBytes(diskBudgetBytes)
+                        .setDiskUsedBytes(blockStore.getUsedBytes(index))
+                        .build())
+                .toList();
+    }
+}

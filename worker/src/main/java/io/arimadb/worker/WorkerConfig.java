@@ -1,0 +1,25 @@
+package io.arimadb.worker;
+
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.TlsFiles;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one worker process. Its segments share the budgets equally.
+ *
+ * @param advertisedAddress where other nodes reach this worker
+ * @param memoryBudgetBytes off-heap memory for chunks
+ * @param diskBudgetBytes disk space for blocks and evicted chunks, or 0 for what the file system offers
+ * @param tls null to use neither encryption nor authentication, on loopback only
+ */
+public record WorkerConfig(
+        Path dataDirectory,
+        NodeAddress bindAddress,
+        NodeAddress advertisedAddress,
+        List<NodeAddress> coordinators,
+        int segmentCount,
+        long memoryBudgetBytes,
+        long diskBudgetBytes,
+        @Nullable TlsFiles tls) {}

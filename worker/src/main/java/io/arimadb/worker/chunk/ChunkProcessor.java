@@ -1,0 +1,196 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.common.FairExecutor;
+import io.arimadb.model.series.ChunkOperations;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.proto.ChunkDescription;
+import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.PassInput;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockEncoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+
+/** Executes one {@link ProcessChunksRequest}. A position is an index into the request's items. */
+final class ChunkProcessor {
+    private final ChunkStore store;
+    private final FairExecutor executor;
+    private final BlockWriter blockWriter;
+    private final ProcessChunksRequest request;
+    private final List<ChunkTask> tasks;
+    private final int historyLength;
+
+    ChunkProcessor(ChunkStore store, FairExecutor executor, BlockWriter blockWriter, ProcessChunksRequest request) {
+        this.store = store;
+        this.executor = executor;
+        this.blockWriter = blockWriter;
+        this.request = request;
+        this.tasks = request.getTasksList().stream().map(ChunkMessages::toTask).toList();
+        this.historyLength =
+                tasks.stream().mapToInt(ChunkTask::historyLength).max().orElse(0);
+    }
+
+    ProcessChunksResponse process() {
+        ProcessChunksResponse.Builder response =
+                ProcessChunksResponse.newBuilder().setPassId(request.getPassId());
+        ChunkItem firstItem = request.getItems(0);
+        if (!firstItem.hasPass()) {
+            response.addAllResults(processItems(this::inspectChunk));
+        } else if (firstItem.getPass().getOutputTargetsCount() > 0) {
+            for (int position = 0; position < request.getItemsCount(); position++) {
+                writeOutputs(position).ifPresent(response::addResults);
+            }
+        } else {
+            MergeTree tree = new MergeTree();
+            processItems(position -> runTasks(position, (_, node) -> node)).forEach(tree::addNode);
+            tree.getNodes().forEach(node -> response.addNodes(node.toMessage()));
+        }
+        request.getItemsList().stream()
+                .filter(item -> !store.containsChunk(item.getView().getId()))
+                .forEach(item -> response.addMissingIndexes(item.getIndex()));
+        return response.build();
+    }
+
+    /** Starts with the chunks in memory, which loading the others could evict. */
+    private <T> List<T> processItems(IntFunction<Optional<T>> operation) {
+        List<Callable<Optional<T>>> inMemory = new ArrayList<>();
+        List<Callable<Optional<T>>> onDisk = new ArrayList<>();
+        for (int i = 0; i < request.getItemsCount(); i++) {
+            int position = i;
+            (store.isInMemory(request.getItems(i).getView()) ? inMemory : onDisk).add(() -> operation.apply(position));
+        }
+        inMemory.addAll(onDisk);
+        return executor.callAll(request.getQueueKey(), inMemory).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<ChunkItemResult> inspectChunk(int position) {
+        ChunkItem item = request.getItems(position);
+        return store.readChunk(item.getView(), chunk -> {
+            ChunkItemResult.Builder result = ChunkItemResult.newBuilder().setIndex(item.getIndex());
+            if (item.hasRead()) {
+                result.setValues(ChunkMessages.encodeDoubles(chunk.getValues()
+                        .readValues(
+                                item.getRead().getFirstIndex(), item.getRead().getCount())));
+            } else {
+                result.setDescription(describeChunk(chunk, item.getDescribeKeyStep()));
+            }
+            return result.build();
+        });
+    }
+
+    private static ChunkDescription describeChunk(ChunkContents chunk, long keyStep) {
+        return keyStep == 0
+                ? chunk.getDescription()
+                : ChunkMessages.toMessage(
+                        ChunkMessages.toStatistics(chunk.getDescription()),
+                        chunk.toReadings().findGaps(keyStep));
+    }
+
+    private <T> Optional<T> runTasks(int position, BiFunction<ChunkContents, MergeNode, T> finisher) {
+        ChunkItem item = request.getItems(position);
+        long firstRowIndex = item.getPass().getFirstRowIndex();
+        return readHistory(position)
+                .flatMap(history -> store.readChunk(
+                        item.getView(),
+                        chunk -> finisher.apply(
+                                chunk,
+                                new MergeNode(
+                                        item.getIndex(),
+                                        1,
+                                        MergeNode.computeDigest(item.getView(), firstRowIndex),
+                                        chunk.getValues().getRowCount(),
+                                        ChunkOperations.execute(
+                                                chunk.getValues(), createInputs(item.getPass(), history))))));
+    }
+
+    private List<TaskInput> createInputs(PassInput pass, double[] history) {
+        List<double[]> chunkInputs = ChunkMessages.decodeArrays(pass.getChunkInputsList(), tasks.size());
+        List<TaskInput> inputs = new ArrayList<>();
+        for (int i = 0; i < tasks.size(); i++) {
+            int start = Math.max(0, history.length - tasks.get(i).historyLength());
+            double[] taskHistory = Arrays.copyOfRange(history, start, history.length);
+            inputs.add(new TaskInput(tasks.get(i), pass.getFirstRowIndex(), taskHistory, chunkInputs.get(i)));
+        }
+        return inputs;
+    }
+
+    /** Collects the values before a chunk from the preceding items, back to one that carries its own history. */
+    private Optional<double[]> readHistory(int position) {
+        int remainingCount = (int)
+                Math.min(historyLength, request.getItems(position).getPass().getFirstRowIndex());
+        double[] history = new double[remainingCount];
+        for (int current = position; remainingCount > 0; current--) {
+            PassInput pass = request.getItems(current).getPass();
+            int maximumCount = remainingCount;
+            Optional<double[]> preceding = pass.hasHistory()
+                    ? Optional.of(ChunkMessages.decodeDoubles(pass.getHistory()))
+                    : store.readChunk(
+                            request.getItems(current - 1).getView(),
+                            chunk -> readTail(chunk.getValues(), maximumCount));
+            if (preceding.isEmpty()) {
+                return Optional.empty();
+            }
+            int count = Math.min(remainingCount, preceding.get().length);
+            remainingCount -= count;
+            System.arraycopy(preceding.get(), preceding.get().length - count, history, remainingCount, count);
+        }
+        return Optional.of(history);
+    }
+
+    private static double[] readTail(ChunkValues values, int maximumCount) {
+        int count = Math.min(maximumCount, values.getRowCount());
+        return values.readValues(values.getRowCount() - count, count);
+    }
+
+    private Optional<ChunkItemResult> writeOutputs(int position) {
+        ChunkItem item = request.getItems(position);
+        ColumnType keyType = ColumnType.fromCode(item.getPass().getKeyTypeCode());
+        Optional<List<RowBatch>> outputs = executor.call(
+                request.getQueueKey(),
+                () -> runTasks(
+                        position,
+                        (chunk, node) -> toBatches(
+                                keyType,
+                                chunk.toReadings().keys(),
+                                node.results().getFirst().chunkOutputs().getFirst())));
+        return outputs.map(batches -> {
+            ChunkItemResult.Builder result = ChunkItemResult.newBuilder().setIndex(item.getIndex());
+            for (int i = 0; i < batches.size(); i++) {
+                result.addWrittenBlocks(
+                        blockWriter.write(batches.get(i), 0, item.getPass().getOutputTargets(i)));
+            }
+            return result.build();
+        });
+    }
+
+    private static List<RowBatch> toBatches(ColumnType keyType, long[] keys, double[] values) {
+        List<RowBatch> batches = new ArrayList<>();
+        RowBatch.Builder builder = RowBatch.builder(List.of(keyType, ColumnType.DOUBLE_PRECISION));
+        for (int i = 0; i < keys.length; i++) {
+            builder.appendLong(0, keys[i]);
+            builder.appendDouble(1, values[i]);
+            builder.endRow();
+            if (builder.getRowCount() == BlockEncoder.MAX_ROW_COUNT || i == keys.length - 1) {
+                batches.add(builder.build());
+            }
+        }
+        return batches;
+    }
+}

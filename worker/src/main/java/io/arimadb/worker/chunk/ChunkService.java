@@ -1,0 +1,108 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.common.FairExecutor;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkImage;
+import io.arimadb.rpc.proto.ChunkInventory;
+import io.arimadb.rpc.proto.ChunkServiceGrpc;
+import io.arimadb.rpc.proto.CopyChunksRequest;
+import io.arimadb.rpc.proto.CopyChunksResponse;
+import io.arimadb.rpc.proto.CountKeysRequest;
+import io.arimadb.rpc.proto.CountKeysResponse;
+import io.arimadb.rpc.proto.DropChunksRequest;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import io.arimadb.rpc.proto.ListChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.worker.block.BlockStore;
+import io.grpc.stub.StreamObserver;
+
+/** The worker's side of {@code chunks.proto}. */
+public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
+    private static final Object BACKGROUND_QUEUE = new Object();
+
+    private final ChunkStore store;
+    private final FairExecutor executor;
+    private final ChunkClient peers;
+    private final BlockWriter blockWriter;
+    private final BlockSliceReader sliceReader;
+    private final ChunkBuilder builder;
+
+    public ChunkService(ChunkStore store, BlockStore blockStore, WorkerDirectory directory, FairExecutor executor) {
+        this.store = store;
+        this.executor = executor;
+        this.peers = new ChunkClient(directory, new WorkerHealth());
+        this.blockWriter = new BlockWriter(directory);
+        this.sliceReader = new BlockSliceReader(blockStore, executor);
+        this.builder = new ChunkBuilder(store, peers, executor);
+    }
+
+    @Override
+    public void countKeys(CountKeysRequest request, StreamObserver<CountKeysResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> sliceReader.countKeys(request));
+    }
+
+    @Override
+    public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> sliceReader.fetchRows(request));
+    }
+
+    @Override
+    public void buildChunks(BuildChunksRequest request, StreamObserver<BuildChunksResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> builder.buildChunks(request));
+    }
+
+    @Override
+    public void processChunks(ProcessChunksRequest request, StreamObserver<ProcessChunksResponse> observer) {
+        RpcCalls.respondInterruptibly(
+                observer, () -> new ChunkProcessor(store, executor, blockWriter, request).process());
+    }
+
+    @Override
+    public void copyChunks(CopyChunksRequest request, StreamObserver<CopyChunksResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> {
+            CopyChunksResponse.Builder response = CopyChunksResponse.newBuilder();
+            for (ChunkId id : request.getIdsList()) {
+                ChunkImage image = peers.call(request.getSourceWorkerId(), stub -> stub.exportChunk(id));
+                response.addCopied(image.hasDescription()
+                        && executor.call(BACKGROUND_QUEUE, () -> {
+                            store.addChunk(id, ChunkContents.fromImage(image), true);
+                            return true;
+                        }));
+            }
+            return response.build();
+        });
+    }
+
+    @Override
+    public void exportChunk(ChunkId id, StreamObserver<ChunkImage> observer) {
+        RpcCalls.respondInterruptibly(
+                observer,
+                () -> executor.call(
+                                BACKGROUND_QUEUE,
+                                () -> store.readChunk(ChunkStore.toWholeView(id), ChunkContents::toImage))
+                        .orElse(ChunkImage.getDefaultInstance()));
+    }
+
+    @Override
+    public void listChunks(ListChunksRequest request, StreamObserver<ChunkInventory> observer) {
+        RpcCalls.respond(observer, store::listChunks);
+    }
+
+    @Override
+    public void dropChunks(DropChunksRequest request, StreamObserver<Acknowledgement> observer) {
+        RpcCalls.respond(observer, () -> {
+            store.dropChunks(request.getIdsList());
+            return Acknowledgement.getDefaultInstance();
+        });
+    }
+}

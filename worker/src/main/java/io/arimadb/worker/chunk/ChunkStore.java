@@ -1,0 +1,177 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkInventory;
+import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.RowSelection;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A worker's cache of chunks and of the views derived from them. Over budget, the least recently used move to disk and
+ * are then discarded. Thread-safe; callers must not be interrupted, since it reads and writes files.
+ */
+public final class ChunkStore implements AutoCloseable {
+    private final List<ChunkSegment> segments;
+    private final Map<ChunkView, StoredChunk> chunks = new ConcurrentHashMap<>();
+    private final Future<?> diskBudgetTimer;
+
+    public ChunkStore(List<ChunkSegment> segments) {
+        this.segments = List.copyOf(segments);
+        // Gives disk space back as blocks grow.
+        diskBudgetTimer = ForkJoinPool.commonPool()
+                .scheduleWithFixedDelay(
+                        () -> segments.forEach(segment -> freeDiskSpace(segment, 0)), 1, 1, TimeUnit.SECONDS);
+    }
+
+    static ChunkView toWholeView(ChunkId id) {
+        return ChunkView.newBuilder().setId(id).build();
+    }
+
+    /** Takes ownership of {@code contents}. */
+    void addChunk(ChunkId id, ChunkContents contents, boolean copied) {
+        enforceMemoryBudget(insertChunk(toWholeView(id), contents, copied));
+    }
+
+    boolean containsChunk(ChunkId id) {
+        StoredChunk chunk = chunks.get(toWholeView(id));
+        return chunk != null && !chunk.isLost();
+    }
+
+    boolean isInMemory(ChunkView view) {
+        StoredChunk chunk = chunks.get(view);
+        return chunk != null && chunk.isInMemory();
+    }
+
+    /** Applies {@code reader} to a view, or returns empty if this worker does not hold its chunk. */
+    <T> Optional<T> readChunk(ChunkView view, Function<ChunkContents, T> reader) {
+        StoredChunk chunk = chunks.get(view);
+        if ((chunk == null || chunk.isLost()) && view.hasSelection()) {
+            chunk = readChunk(toWholeView(view.getId()), whole -> deriveView(whole, view.getSelection()))
+                    .map(derived -> insertChunk(view, derived, false))
+                    .orElse(null);
+        }
+        if (chunk == null) {
+            return Optional.empty();
+        }
+        Optional<T> result = chunk.read(reader);
+        enforceMemoryBudget(chunk);
+        return result;
+    }
+
+    ChunkInventory listChunks() {
+        ChunkInventory.Builder inventory = ChunkInventory.newBuilder();
+        chunks.forEach((view, chunk) -> {
+            if (view.hasSelection() || chunk.isLost()) {
+                return;
+            }
+            if (chunk.isCopied()) {
+                inventory.addCopiedChunks(view.getId());
+            } else {
+                inventory.addBuiltChunks(view.getId());
+            }
+        });
+        return inventory.build();
+    }
+
+    void dropChunks(Collection<ChunkId> ids) {
+        Set<ChunkId> idSet = Set.copyOf(ids);
+        dropViews(view -> idSet.contains(view.getId()));
+    }
+
+    @Override
+    public void close() {
+        diskBudgetTimer.cancel(false);
+        dropViews(_ -> true);
+    }
+
+    private void dropViews(Predicate<ChunkView> filter) {
+        chunks.forEach((view, chunk) -> {
+            if (filter.test(view) && chunks.remove(view, chunk)) {
+                chunk.drop();
+            }
+        });
+    }
+
+    private StoredChunk insertChunk(ChunkView view, ChunkContents contents, boolean copied) {
+        ChunkSegment segment = Collections.min(segments, Comparator.comparingLong(ChunkSegment::getMemoryUsedBytes));
+        return chunks.merge(view, new StoredChunk(segment, contents, copied), (existing, added) -> {
+            if (existing.isLost()) {
+                return added;
+            }
+            added.drop();
+            return existing;
+        });
+    }
+
+    private static ChunkContents deriveView(ChunkContents whole, RowSelection options) {
+        Readings.Selection selection = whole.toReadings()
+                .select(
+                        options.getRange().getFirstKey(),
+                        options.getRange().getLastKey(),
+                        OnDuplicate.valueOf(options.getOnDuplicate()));
+        Readings readings = selection.readings();
+        if (options.getInterpolationStep() != 0) {
+            readings = readings.interpolateGaps(
+                    options.getInterpolationStep(),
+                    options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null);
+        }
+        return ChunkContents.fromReadings(readings, selection.statistics());
+    }
+
+    /** Spares {@code newest} if a fit needs it, so that work advances under any budget. */
+    private void enforceMemoryBudget(StoredChunk newest) {
+        ChunkSegment segment = newest.getSegment();
+        releaseOldestChunks(
+                segment,
+                chunk -> chunk.isInMemory() && (!chunk.equals(newest) || chunk.getLastUseTick() == 0),
+                segment::exceedsMemoryBudget,
+                chunk -> {
+                    if (!chunk.isOnDisk() && chunk.getLastUseTick() > 0) {
+                        freeDiskSpace(segment, chunk.getByteSize());
+                    }
+                    chunk.evict(segment.hasDiskSpace(chunk.getByteSize()));
+                });
+    }
+
+    private void freeDiskSpace(ChunkSegment segment, long byteCount) {
+        releaseOldestChunks(
+                segment, StoredChunk::isOnDisk, () -> !segment.hasDiskSpace(byteCount), StoredChunk::deleteSpillFile);
+    }
+
+    private void releaseOldestChunks(
+            ChunkSegment segment,
+            Predicate<StoredChunk> filter,
+            BooleanSupplier isOverBudget,
+            Consumer<StoredChunk> release) {
+        if (!isOverBudget.getAsBoolean()) {
+            return;
+        }
+        // The ticks are copied first, since readers change them during the sort.
+        List<Map.Entry<Long, StoredChunk>> candidates = chunks.values().stream()
+                .filter(chunk -> chunk.getSegment().equals(segment) && filter.test(chunk))
+                .map(chunk -> Map.entry(chunk.getLastUseTick(), chunk))
+                .sorted(Map.Entry.comparingByKey())
+                .toList();
+        for (int i = 0; i < candidates.size() && isOverBudget.getAsBoolean(); i++) {
+            release.accept(candidates.get(i).getValue());
+        }
+        chunks.values().removeIf(StoredChunk::isLost);
+    }
+}
