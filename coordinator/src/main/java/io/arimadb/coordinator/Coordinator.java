@@ -2,8 +2,15 @@ package io.arimadb.coordinator;
 
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
+import io.arimadb.coordinator.fit.CatalogFitService;
+import io.arimadb.coordinator.fit.FitService;
+import io.arimadb.coordinator.layout.SeriesProvider;
+import io.arimadb.coordinator.membership.HeartbeatMembership;
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.coordinator.membership.MembershipService;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.WorkerDirectory;
 import io.grpc.BindableService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +21,8 @@ import java.util.List;
 public final class Coordinator implements AutoCloseable {
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private final RaftCatalog catalog;
+    private final HeartbeatMembership membership;
+    private final CatalogFitService fits;
 
     private Coordinator(CoordinatorConfig config) {
         try {
@@ -22,6 +31,15 @@ public final class Coordinator implements AutoCloseable {
             catalog = RaftCatalog.start(config);
             closeActions.push(catalog::close);
             List<BindableService> services = new ArrayList<>();
+            WorkerDirectory workerDirectory = new WorkerDirectory(channels);
+            membership = new HeartbeatMembership(catalog);
+            services.add(new MembershipService(catalog, membership, workerDirectory));
+            fits = new CatalogFitService(
+                    catalog,
+                    id -> channels.getChannel(config.getRpcAddresses().get(id)),
+                    epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, epoch),
+                    config.fitWaitTimeout());
+            services.add(fits.getRpcService());
 
             closeActions.push(RpcServer.start(config.bindHost(), config.rpcPort(), config.tls(), services)::close);
         } catch (RuntimeException e) {
@@ -42,6 +60,14 @@ public final class Coordinator implements AutoCloseable {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public Membership getMembership() {
+        return membership;
+    }
+
+    public FitService getFits() {
+        return fits;
     }
 
     @Override

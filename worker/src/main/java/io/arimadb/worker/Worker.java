@@ -6,6 +6,7 @@ import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.WorkerIdCheck;
 import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.worker.block.BlockScrubber;
 import io.arimadb.worker.block.BlockService;
 import io.arimadb.worker.block.BlockStore;
 import io.arimadb.worker.chunk.ChunkSegment;
@@ -22,6 +23,7 @@ public final class Worker implements AutoCloseable {
     private final FairExecutor executor =
             new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
     private final BlockStore blockStore;
+    private final BlockScrubber scrubber;
     private final List<ChunkSegment> segments;
     private final ChunkStore chunkStore;
     private final RpcChannels channels;
@@ -35,6 +37,7 @@ public final class Worker implements AutoCloseable {
                 .toList();
         BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes());
         blockStore = blocks;
+        scrubber = new BlockScrubber(blocks);
         segments = IntStream.range(0, segmentCount)
                 .mapToObj(index -> new ChunkSegment(
                         directories.get(index).resolve("chunks"),
@@ -77,6 +80,7 @@ public final class Worker implements AutoCloseable {
         channels.close();
         executor.close();
         chunkStore.close();
+        scrubber.close();
         blockStore.close();
     }
 

@@ -6,7 +6,6 @@ import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassTask;
 import io.arimadb.model.series.ChunkTask;
-import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -16,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A series whose chunks are on the workers. Its chunks are kept until it is closed. */
-public final class DistributedSeries implements ChunkedSeries, AutoCloseable {
+final class DistributedSeries implements TableSeries {
     private final Shared shared;
     private final Consumer<PassReport> reportListener;
     private final Runnable closeAction;
@@ -31,10 +30,7 @@ public final class DistributedSeries implements ChunkedSeries, AutoCloseable {
         this.closeAction = closeAction;
     }
 
-    /**
-     * Returns one fit's handle, which reports that fit's passes. A pass waits briefly for a task from every open
-     * handle, so create all handles before the fits start, and close each as soon as its fit ends.
-     */
+    @Override
     public DistributedSeries observe(Consumer<PassReport> listener) {
         shared.batcher.addParticipant();
         return new DistributedSeries(shared, listener, shared.batcher::removeParticipant);
@@ -70,29 +66,28 @@ public final class DistributedSeries implements ChunkedSeries, AutoCloseable {
         return type.cast(shared.statistics.getStatistic(shared.series.sequence().getDigest(), key, computation));
     }
 
-    /**
-     * Has the workers store the output of {@code task}, one value per row, as blocks of (time, double precision) rows.
-     *
-     * @param targetSupplier reserves a block; called concurrently, and again for each retry
-     */
+    @Override
     public List<WrittenBlock> writeOutputs(
             ChunkTask task, List<double[]> chunkInputs, Supplier<BlockTarget> targetSupplier) {
         return shared.runner.writeOutputs(new PassTask(task, chunkInputs), targetSupplier);
     }
 
+    @Override
     public long getGapCount() {
         return shared.series.gaps().occurrences().count();
     }
 
+    @Override
     public long getBytesRedistributed() {
         return shared.runner.context().getBytesRedistributed();
     }
 
+    @Override
     public long getLastKey() {
         return shared.series.statistics().last().key();
     }
 
-    /** Returns the sampling interval. */
+    @Override
     public long getKeyStep() {
         return shared.series.statistics().getKeyStep();
     }

@@ -27,7 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Turns table snapshots into sorted, distributed series, for the driver of one epoch. Thread-safe. */
-public final class SeriesProvider implements AutoCloseable {
+public final class SeriesProvider implements SeriesSource {
     private static final long SCAN_NANOS_PER_ROW = 3;
     private static final long MIN_COLLECTION_NANOS = Duration.ofMillis(1).toNanos();
     private static final long MAX_COLLECTION_NANOS = Duration.ofMillis(200).toNanos();
@@ -52,7 +52,8 @@ public final class SeriesProvider implements AutoCloseable {
     }
 
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
-    public DistributedSeries open(SeriesRequest request) {
+    @Override
+    public TableSeries open(SeriesRequest request) {
         SeriesContext context =
                 new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
         context.startPhase("planning");
