@@ -48,6 +48,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
     private volatile CatalogState state = CatalogState.EMPTY;
+    private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<SingleFileSnapshotInfo> pendingSnapshot;
 
     RaftStateMachine(Path temporarySnapshotFile, Consumer<CatalogState> stateListener, Runnable roleListener) {
@@ -59,6 +60,7 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
+        Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
         storage.init(raftStorage);
         reinitialize();
     }
@@ -79,6 +81,12 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public StateMachineStorage getStateMachineStorage() {
         return storage;
+    }
+
+    /** Ratis asks on every append, and the storage would list its directory each time until there is a snapshot. */
+    @Override
+    public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+        return latestSnapshot;
     }
 
     @Override
@@ -147,6 +155,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        latestSnapshot = snapshot;
         if (snapshot != null) {
             setState(
                     CatalogCodec.decodeState(
@@ -175,7 +184,7 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     private long publishSnapshot(SingleFileSnapshotInfo written) throws IOException {
-        SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
+        SingleFileSnapshotInfo latest = latestSnapshot;
         boolean isSuperseded = getLifeCycleState() != LifeCycle.State.RUNNING
                 || (latest != null && latest.getIndex() >= written.getIndex());
         if (isSuperseded) {
@@ -185,8 +194,7 @@ final class RaftStateMachine extends BaseStateMachine {
         MD5Hash digest = written.getFile().getFileDigest();
         MD5FileUtil.saveMD5File(file, digest);
         MessageFile.publishFile(temporarySnapshotFile, file.toPath());
-        return storage.updateLatestSnapshot(
-                        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), written.getTermIndex()))
-                .getIndex();
+        latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), written.getTermIndex());
+        return written.getIndex();
     }
 }
