@@ -1,6 +1,13 @@
 package io.arimadb.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.cli.cluster.ClusterCommand;
+import io.arimadb.cli.fit.DemoCommand;
+import io.arimadb.cli.fit.ForecastCommand;
+import io.arimadb.cli.load.LoadCommand;
+import io.arimadb.cli.server.CertsCommand;
+import io.arimadb.cli.server.WorkerCommand;
 import io.arimadb.common.ArimadbException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +30,14 @@ import picocli.CommandLine.ScopeType;
         abbreviateSynopsis = true,
         requiredOptionMarker = '*',
         usageHelpWidth = 110,
-        subcommands = {ClusterCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            LoadCommand.class,
+            ForecastCommand.class,
+            WorkerCommand.class,
+            CertsCommand.class
+        })
 public final class Main {
     private Main() {}
 
@@ -52,7 +66,7 @@ public final class Main {
             case FileAlreadyExistsException e -> e.getFile() + " already exists";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case IOException e -> String.valueOf(e.getMessage());
-            case UncheckedIOException e when e.getCause() instanceof Exception cause -> describeFailure(cause);
+            case UncheckedIOException e -> describeFailure(requireNonNull(e.getCause()));
             default -> throw exception;
         };
     }

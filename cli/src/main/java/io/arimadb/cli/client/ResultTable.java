@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Strings;
 import com.google.gson.GsonBuilder;
+import com.google.gson.JsonNull;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +36,21 @@ public record ResultTable(List<Map<String, @Nullable Object>> rows) {
         return new ResultTable(rows);
     }
 
-    /** Returns an array of objects, with numbers at full precision. */
+    /** Returns a column's values, without its nulls. */
+    public <T> List<T> getColumn(String name, Class<T> type) {
+        return rows.stream()
+                .map(row -> row.get(name))
+                .filter(Objects::nonNull)
+                .map(type::cast)
+                .toList();
+    }
+
+    /** Returns an array of objects, with numbers at full precision. JSON has no NaN, so that becomes null. */
     public String toJson() {
         return new GsonBuilder()
                 .serializeNulls()
-                .serializeSpecialFloatingPointValues()
+                .registerTypeAdapter(Double.class, (JsonSerializer<Double>)
+                        (value, _, _) -> Double.isFinite(value) ? new JsonPrimitive(value) : JsonNull.INSTANCE)
                 .disableHtmlEscaping()
                 .setPrettyPrinting()
                 .create()

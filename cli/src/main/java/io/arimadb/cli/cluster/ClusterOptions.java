@@ -3,8 +3,7 @@ package io.arimadb.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import io.arimadb.cli.client.Endpoint;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
+import io.arimadb.cli.client.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ public record ClusterOptions(
 
     public ClusterOptions {
         if (coordinatorCount != null && !Set.of(1, 3, 5).contains(coordinatorCount)) {
-            throw createError("--coordinators must be 1, 3 or 5, but is " + coordinatorCount);
+            throw new InvalidInputException("--coordinators must be 1, 3 or 5, but is %d", coordinatorCount);
         }
         checkRange("--port", sqlPort, 0, 65535);
         checkRange("--workers", workerCount, 1, MAX_WORKER_COUNT);
@@ -67,8 +66,9 @@ public record ClusterOptions(
         int existingCount = spec.getNodes(Role.WORKER).size();
         int requestedCount = requireNonNullElse(workerCount, existingCount);
         if (requestedCount < existingCount) {
-            throw createError("--workers is %d, but the cluster has %d workers, and this command only adds workers"
-                    .formatted(requestedCount, existingCount));
+            throw new InvalidInputException(
+                    "--workers is %d, but the cluster has %d workers, and this command only adds workers",
+                    requestedCount, existingCount);
         }
         // The registry is in the temporary directory, which a reboot may have cleared.
         for (NodeSpec node : spec.nodes()) {
@@ -97,8 +97,9 @@ public record ClusterOptions(
             return spec;
         }
         if (!PortRegistry.isFree(first.httpPort())) {
-            throw createError("--port is %d, but the cluster is running on port %d; stop it before changing the port"
-                    .formatted(port, first.sqlPort()));
+            throw new InvalidInputException(
+                    "--port is %d, but the cluster is running on port %d; stop it before changing the port",
+                    port, first.sqlPort());
         }
         checkPortIsFree(port);
         List<NodeSpec> nodes = new ArrayList<>(spec.nodes());
@@ -116,24 +117,20 @@ public record ClusterOptions(
 
     private static void checkPortIsFree(int port) {
         if (!PortRegistry.isFree(port)) {
-            throw createError("--port " + port + " is in use by another process");
+            throw new InvalidInputException("--port %d is in use by another process", port);
         }
     }
 
     private static void checkRange(String option, @Nullable Integer value, int minimum, int maximum) {
         if (value != null && (value < minimum || value > maximum)) {
-            throw createError("%s must be between %d and %d, but is %d".formatted(option, minimum, maximum, value));
+            throw new InvalidInputException("%s must be between %d and %d, but is %d", option, minimum, maximum, value);
         }
     }
 
     private static void checkUnchanged(String option, @Nullable Integer requested, int existing) {
         if (requested != null && requested != existing) {
-            throw createError("%s is %d, but was fixed at %d when the cluster was created"
-                    .formatted(option, requested, existing));
+            throw new InvalidInputException(
+                    "%s is %d, but was fixed at %d when the cluster was created", option, requested, existing);
         }
-    }
-
-    private static ArimadbException createError(String message) {
-        return new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, message);
     }
 }

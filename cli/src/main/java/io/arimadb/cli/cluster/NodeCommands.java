@@ -1,10 +1,8 @@
 package io.arimadb.cli.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
-import com.google.common.io.Resources;
 import io.arimadb.cli.Main;
 import io.arimadb.cli.server.Machine;
 import java.io.IOException;
@@ -22,8 +20,7 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
     private static final long MIN_PROCESS_MEMORY_BYTES = 1L << 30;
 
     List<String> buildCommand(NodeSpec node) throws IOException {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        List<String> command = JavaCommand.create();
         command.addAll(getJavaOptions(node));
         command.add(Main.class.getName());
         command.add(node.role().getName());
@@ -39,10 +36,8 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
         return command;
     }
 
-    private List<String> getJavaOptions(NodeSpec node) throws IOException {
-        List<String> options =
-                new ArrayList<>(Resources.readLines(Resources.getResource(NodeCommands.class, "jvm.options"), UTF_8));
-        options.removeIf(line -> !line.startsWith("-"));
+    private List<String> getJavaOptions(NodeSpec node) {
+        List<String> options = new ArrayList<>();
         int coreShareCount =
                 node.role() == Role.WORKER ? cluster.getNodes(Role.WORKER).size() : 1;
         options.add("-XX:ActiveProcessorCount=" + Math.ceilDiv(settings.getCoreCount(), coreShareCount));

@@ -1,5 +1,6 @@
 package io.arimadb.cli.cluster;
 
+import com.google.common.net.InetAddresses;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.io.IOException;
@@ -30,7 +31,7 @@ final class PortRegistry {
 
     static boolean isFree(int port) {
         try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(LocalCluster.HOST, port));
+            socket.bind(new InetSocketAddress(InetAddresses.forString(LocalCluster.HOST), port));
             return true;
         } catch (IOException e) {
             return false;

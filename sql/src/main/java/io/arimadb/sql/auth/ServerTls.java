@@ -43,6 +43,10 @@ public final class ServerTls {
         }
     }
 
+    public SSLContext getContext() {
+        return context;
+    }
+
     /** Performs the server's side of the handshake. Closing the result closes {@code socket}. */
     public Socket upgradeSocket(Socket socket) throws IOException {
         SSLSocket tlsSocket = (SSLSocket) context.getSocketFactory().createSocket(socket, null, true);

@@ -1,0 +1,75 @@
+package io.arimadb.cli.client;
+
+import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.sql.token.SqlQuoting.quoteString;
+
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.sql.Connection;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** A command's SQL connection. */
+public record Client(Connection connection) implements AutoCloseable {
+    /** Returns the number of rows that the statement changed. */
+    public long executeUpdate(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return statement.executeLargeUpdate(sql);
+        }
+    }
+
+    public ResultTable executeQuery(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return ResultTable.read(statement.executeQuery(sql));
+        }
+    }
+
+    public CopyManager getCopyManager() throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    public TableSchema getSchema(String table) throws SQLException {
+        return findSchema(table).orElseThrow(() -> new InvalidInputException("table \"%s\" does not exist", table));
+    }
+
+    public Optional<TableSchema> findSchema(String table) throws SQLException {
+        ResultTable tables =
+                executeQuery("SELECT time_column FROM arimadb_tables WHERE table_name = " + quoteString(table));
+        if (tables.rows().isEmpty()) {
+            return Optional.empty();
+        }
+        try (Statement statement = connection.createStatement()) {
+            ResultSetMetaData metadata = statement
+                    .executeQuery("SELECT * FROM " + quoteIdentifier(table) + " LIMIT 0")
+                    .getMetaData();
+            List<Column> columns = new ArrayList<>();
+            for (int index = 1; index <= metadata.getColumnCount(); index++) {
+                columns.add(
+                        new Column(metadata.getColumnLabel(index), getColumnType(metadata.getColumnTypeName(index))));
+            }
+            return Optional.of(TableSchema.of(
+                    columns, tables.getColumn("time_column", String.class).getFirst()));
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+
+    private static ColumnType getColumnType(String catalogName) {
+        return Arrays.stream(ColumnType.values())
+                .filter(type -> ColumnTypes.toPgType(type).getCatalogName().equals(catalogName))
+                .findFirst()
+                .orElseThrow();
+    }
+}

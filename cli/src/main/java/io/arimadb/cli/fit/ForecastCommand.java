@@ -1,0 +1,140 @@
+package io.arimadb.cli.fit;
+
+import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.client.ResultTable;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code arimadb forecast}. */
+@Command(name = "forecast", description = "Prints the forecast of a fitted model, and optionally draws it.")
+public final class ForecastCommand implements Callable<Integer> {
+    /** The two ways to choose the model. */
+    static final class ModelSelection {
+        @Option(names = "--fit-id", required = true, paramLabel = "N", description = "A fit_id from arima_fits.")
+        @Nullable
+        Long fitId;
+
+        @Option(
+                names = "--table",
+                required = true,
+                paramLabel = "TABLE",
+                description = "Instead of --fit-id: the best model of this table's latest search.")
+        @Nullable
+        String table;
+    }
+
+    @CommandLine.ArgGroup(multiplicity = "1")
+    ModelSelection selection;
+
+    @Option(names = "--steps", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int stepCount = 48;
+
+    @Option(
+            names = "--level",
+            paramLabel = "P",
+            description = "The coverage of the prediction interval (default: ${DEFAULT-VALUE}).")
+    double level = 0.95;
+
+    @Option(
+            names = "--from-newest-rows",
+            description = "Starts after the table's newest row, not where the fit's rows ended.")
+    boolean fromNewestRows;
+
+    @Option(
+            names = "--plot",
+            paramLabel = "FILE",
+            description = "Writes a PNG chart of recent readings, the forecast and its interval.")
+    @Nullable
+    Path plotFile;
+
+    @Option(
+            names = "--history",
+            paramLabel = "N",
+            description = "The number of readings in the chart (default: three times --steps, at least 48).")
+    @Nullable
+    Integer historyCount;
+
+    @Option(names = "--json", description = "Prints a JSON array.")
+    boolean json;
+
+    @Mixin
+    ConnectionOptions connectionOptions;
+
+    @Override
+    public Integer call() throws SQLException, IOException {
+        if (plotFile != null && !Ascii.toLowerCase(plotFile.toString()).endsWith(".png")) {
+            throw new InvalidInputException("--plot writes PNG, so %s must end with .png", plotFile);
+        }
+        try (Client client = connectionOptions.connect()) {
+            Map<String, @Nullable Object> fit = findFit(client);
+            ResultTable forecast = client.executeQuery("SELECT * FROM arima_forecast(%s, steps => %s, level => %s%s)"
+                    .formatted(
+                            fit.get("fit_id"), stepCount, level, fromNewestRows ? ", from_newest_rows => true" : ""));
+            System.out.println(json ? forecast.toJson() : forecast.toText());
+            if (plotFile != null) {
+                String title = "%s: ARIMA%s".formatted(fit.get("source_table"), fit.get("model"));
+                new ForecastChart(
+                                title,
+                                String.valueOf(fit.get("value_column")),
+                                readHistory(client, fit, forecast),
+                                forecast,
+                                level)
+                        .writePng(plotFile);
+            }
+        }
+        return 0;
+    }
+
+    private Map<String, @Nullable Object> findFit(Client client) throws SQLException {
+        String table = selection.table;
+        String condition =
+                table == null ? "fit_id = " + selection.fitId : "rank = 1 AND source_table = " + quoteString(table);
+        return client
+                .executeQuery("SELECT * FROM arima_fits WHERE " + condition + " ORDER BY search_id DESC LIMIT 1")
+                .rows()
+                .stream()
+                .findFirst()
+                .orElseThrow(() -> table == null
+                        ? new InvalidInputException("fit %d does not exist", selection.fitId)
+                        : new InvalidInputException(
+                                "table \"%s\" has no complete fit; run 'arimadb fit' first", table));
+    }
+
+    /** Returns the readings before the forecast; none if the model has outlived its table. */
+    private ResultTable readHistory(Client client, Map<String, @Nullable Object> fit, ResultTable forecast)
+            throws SQLException {
+        String table = String.valueOf(fit.get("source_table"));
+        Optional<TableSchema> schema = client.findSchema(table);
+        if (schema.isEmpty()) {
+            return new ResultTable(List.of());
+        }
+        return client.executeQuery(
+                "SELECT %1$s AS \"time\", %2$s AS reading FROM %3$s WHERE %1$s < %4$s ORDER BY %1$s DESC LIMIT %5$s"
+                        .formatted(
+                                quoteIdentifier(schema.get().getTimeColumn().name()),
+                                quoteIdentifier(String.valueOf(fit.get("value_column"))),
+                                quoteIdentifier(table),
+                                quoteString(forecast.getColumn("time", Object.class)
+                                        .getFirst()
+                                        .toString()),
+                                requireNonNullElse(historyCount, Math.max(48, 3 * stepCount))));
+    }
+}

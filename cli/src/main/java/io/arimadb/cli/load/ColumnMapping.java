@@ -1,0 +1,78 @@
+package io.arimadb.cli.load;
+
+import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Matches the columns of a file to those of a table, by name. */
+final class ColumnMapping {
+    static final int ABSENT = -1;
+
+    private ColumnMapping() {}
+
+    /** Returns, for each column of the table, the index of the file's column or {@link #ABSENT}. */
+    static List<Integer> mapColumns(SourceFile file, TableSchema schema, Consumer<String> noticeConsumer) {
+        List<String> tableNames = schema.columns().stream().map(Column::name).toList();
+        List<Integer> sources = new ArrayList<>(Collections.nCopies(tableNames.size(), ABSENT));
+        String timeColumn = file.options().timeColumn;
+        if (timeColumn != null) {
+            int tableIndex = ColumnNames.findIndex(tableNames, timeColumn);
+            if (tableIndex != ABSENT && tableIndex != schema.timeColumnIndex()) {
+                throw new InvalidInputException(
+                        "--time-column is \"%s\", but the table's time column is \"%s\"",
+                        timeColumn, schema.getTimeColumn().name());
+            }
+            sources.set(schema.timeColumnIndex(), file.getColumnIndex(timeColumn));
+        }
+        List<String> ignoredNames = new ArrayList<>();
+        for (int index = 0; index < file.columnNames().size(); index++) {
+            String name = file.columnNames().get(index);
+            int tableIndex = ColumnNames.findIndex(tableNames, name);
+            if (tableIndex != ABSENT
+                    && sources.get(tableIndex) == ABSENT
+                    && ColumnNames.findIndex(file.columnNames(), tableNames.get(tableIndex)) == index) {
+                sources.set(tableIndex, index);
+            } else if (!sources.contains(index)) {
+                ignoredNames.add(name);
+            }
+        }
+        List<String> absentNames = IntStream.range(0, sources.size())
+                .filter(index -> sources.get(index) == ABSENT)
+                .mapToObj(tableNames::get)
+                .toList();
+        reportDifferences(file, schema, absentNames, ignoredNames, noticeConsumer);
+        return sources;
+    }
+
+    /** A column that is absent while another is ignored is probably misnamed, so that is an error. */
+    private static void reportDifferences(
+            SourceFile file,
+            TableSchema schema,
+            List<String> absentNames,
+            List<String> ignoredNames,
+            Consumer<String> noticeConsumer) {
+        Path path = file.input().getPath();
+        if (absentNames.isEmpty()) {
+            if (!ignoredNames.isEmpty()) {
+                noticeConsumer.accept(
+                        "%s: ignoring the columns %s, which the table does not have".formatted(path, ignoredNames));
+            }
+        } else if (!ignoredNames.isEmpty()
+                || absentNames.contains(schema.getTimeColumn().name())
+                || file.columnNames().size() == 1) {
+            throw new InvalidInputException(
+                    "%s lacks the table's columns %s; its columns are %s. To rename them, list the new names with --columns",
+                    path, absentNames, file.columnNames());
+        } else {
+            noticeConsumer.accept(
+                    "%s: storing NULL in the columns %s, which the file does not have".formatted(path, absentNames));
+        }
+    }
+}

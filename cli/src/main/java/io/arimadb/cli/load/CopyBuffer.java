@@ -1,0 +1,73 @@
+package io.arimadb.cli.load;
+
+import io.arimadb.sql.type.DateTimes;
+import io.arimadb.storage.ColumnType;
+import java.nio.ByteBuffer;
+import java.util.LongSummaryStatistics;
+
+/** Rows in the binary format of COPY, and statistics about them. */
+final class CopyBuffer {
+    private static final int MAX_FIXED_FIELD_BYTES = Integer.BYTES + Long.BYTES;
+
+    private final LongSummaryStatistics keys = new LongSummaryStatistics();
+    private ByteBuffer buffer = ByteBuffer.allocate(1 << 19);
+    private long nullCount;
+
+    void startRow(int fieldCount) {
+        reserveBytes(Short.BYTES).putShort((short) fieldCount);
+    }
+
+    void recordKey(long key) {
+        keys.accept(key);
+    }
+
+    void writeNull() {
+        reserveBytes(Integer.BYTES).putInt(-1);
+        nullCount++;
+    }
+
+    /** Writes an integer, or a date or timestamp counted from 1970. */
+    void writeLong(ColumnType type, long value) {
+        ByteBuffer target = reserveBytes(MAX_FIXED_FIELD_BYTES);
+        switch (type) {
+            case SMALLINT -> target.putInt(Short.BYTES).putShort((short) value);
+            case INTEGER -> target.putInt(Integer.BYTES).putInt((int) value);
+            case DATE -> target.putInt(Integer.BYTES).putInt((int) value - DateTimes.POSTGRES_EPOCH_DAY);
+            case TIMESTAMP, TIMESTAMPTZ -> target.putInt(Long.BYTES).putLong(value - DateTimes.POSTGRES_EPOCH_MICROS);
+            default -> target.putInt(Long.BYTES).putLong(value);
+        }
+    }
+
+    void writeDouble(ColumnType type, double value) {
+        ByteBuffer target = reserveBytes(MAX_FIXED_FIELD_BYTES);
+        if (type == ColumnType.REAL) {
+            target.putInt(Float.BYTES).putFloat((float) value);
+        } else {
+            target.putInt(Double.BYTES).putDouble(value);
+        }
+    }
+
+    void writeBytes(byte[] bytes) {
+        reserveBytes(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
+    }
+
+    ByteBuffer getBytes() {
+        return buffer.slice(0, buffer.position());
+    }
+
+    /** Returns the row count and the range of the keys. */
+    LongSummaryStatistics getKeys() {
+        return keys;
+    }
+
+    long getNullCount() {
+        return nullCount;
+    }
+
+    private ByteBuffer reserveBytes(int byteCount) {
+        if (buffer.remaining() < byteCount) {
+            buffer = ByteBuffer.allocate(2 * buffer.capacity() + byteCount).put(buffer.flip());
+        }
+        return buffer;
+    }
+}

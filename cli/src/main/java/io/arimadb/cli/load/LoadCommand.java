@@ -1,0 +1,106 @@
+package io.arimadb.cli.load;
+
+import com.google.common.base.Stopwatch;
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code arimadb load}. */
+@Command(name = "load", description = "Loads CSV, gzipped CSV and Parquet files in one transaction.")
+public final class LoadCommand implements Callable<Integer> {
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "The files to load.")
+    List<Path> paths;
+
+    @Option(names = "--table", required = true, paramLabel = "TABLE", description = "Created if it does not exist.")
+    String table;
+
+    @Option(names = "--replace", description = "First deletes the table's rows in each file's time range.")
+    boolean replace;
+
+    @Option(
+            names = "--columns",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Names for the files' columns, in order (default: the header).")
+    List<String> columnNames = new ArrayList<>();
+
+    @Mixin
+    LoadOptions options;
+
+    @Mixin
+    ConnectionOptions connectionOptions;
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        options.validate();
+        checkPathsAreDistinct();
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        // After a failure, closing the connection aborts the transaction.
+        try (Client client = connectionOptions.connect()) {
+            Optional<TableSchema> existingSchema = client.findSchema(table);
+            List<SourceFile> files =
+                    openFiles(existingSchema.map(TableSchema::columns).orElse(List.of()));
+            TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst()));
+            List<RowEncoder> encoders = files.parallelStream()
+                    .map(file -> new RowEncoder(file, schema, System.err::println))
+                    .toList();
+
+            TableLoader loader = new TableLoader(client, table, schema);
+            List<String> report = new ArrayList<>();
+            client.connection().setAutoCommit(false);
+            if (existingSchema.isEmpty()) {
+                report.add(loader.createTable());
+            } else if (replace) {
+                report.add("Deleted " + loader.deleteTimeRanges(encoders) + " rows.");
+            }
+            TableLoader.Totals totals = loader.copyRows(encoders);
+            client.connection().commit();
+            report.forEach(System.out::println);
+            System.out.printf(
+                    "Loaded %s rows%s into %s in %s.%n",
+                    totals.rowCount(),
+                    totals.nullCount() == 0 ? "" : " with " + totals.nullCount() + " missing values",
+                    table,
+                    stopwatch);
+        }
+        return 0;
+    }
+
+    private void checkPathsAreDistinct() throws IOException {
+        Set<Path> realPaths = new HashSet<>();
+        for (Path path : paths) {
+            if (Files.isRegularFile(path) && !realPaths.add(path.toRealPath())) {
+                throw new InvalidInputException("%s is listed twice", path);
+            }
+        }
+    }
+
+    /** Returns the files that have data rows; at least one. */
+    private List<SourceFile> openFiles(List<Column> tableColumns) {
+        List<String> defaultNames = tableColumns.stream().map(Column::name).toList();
+        List<SourceFile> files = paths.parallelStream()
+                .map(path -> SourceFile.open(path, options, columnNames, defaultNames))
+                .filter(file -> !file.input().getSample().isEmpty())
+                .toList();
+        if (files.isEmpty()) {
+            throw new InvalidInputException("found no data rows in %s", paths.size() == 1 ? paths.getFirst() : paths);
+        }
+        return files;
+    }
+}

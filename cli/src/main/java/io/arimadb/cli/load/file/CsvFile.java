@@ -1,0 +1,159 @@
+package io.arimadb.cli.load.file;
+
+import com.google.common.io.CountingInputStream;
+import de.siegmar.fastcsv.reader.CsvReader;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackReader;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A CSV file, optionally compressed with gzip. Blank rows and the spaces around cells are dropped. */
+final class CsvFile implements InputFile {
+    private static final int BLOCK_LENGTH = 1 << 19;
+    private static final int BUFFER_BYTES = 1 << 16;
+    private static final char BYTE_ORDER_MARK = 0xFEFF;
+
+    private final Path path;
+    private final boolean compressed;
+    private final Charset encoding;
+    private final char delimiter;
+    private final CsvReader.CsvReaderBuilder dialect;
+    private final List<String> header;
+    private final List<Row> sample;
+    private final long firstDataLine;
+
+    CsvFile(Path path, boolean compressed, CsvOptions options) throws IOException {
+        this.path = path;
+        this.compressed = compressed;
+        encoding = options.encoding;
+        String prefix = readPrefix();
+        delimiter = options.delimiter != null ? options.delimiter : DelimiterDetector.detectDelimiter(path, prefix);
+        // Trimming selects a slower parser, so it is enabled only where it is needed.
+        dialect = CsvPart.createDialect(delimiter).trimWhitespacesAroundQuotes(prefix.contains(delimiter + " \""));
+        List<Row> rows = readFirstRows();
+        Optional<Row> headerRow = findHeader(rows, options.headerLine);
+        header = headerRow.map(row -> row.cells().subList(0, row.getWidth())).orElse(List.of());
+        firstDataLine = Math.max(options.dataLine, headerRow.map(Row::number).orElse(0L) + 1);
+        sample = rows.stream().filter(this::isDataRow).toList();
+    }
+
+    @Override
+    public Path getPath() {
+        return path;
+    }
+
+    @Override
+    public List<String> getHeader() {
+        return header;
+    }
+
+    @Override
+    public List<Row> getSample() {
+        return sample;
+    }
+
+    @Override
+    public DecimalSeparator getConventionalSeparator() {
+        return delimiter == ';' ? DecimalSeparator.COMMA : DecimalSeparator.POINT;
+    }
+
+    @Override
+    public String describeLocation(Row row) {
+        return path + ", line " + row.number();
+    }
+
+    @Override
+    public void visitParts(Predicate<FilePart> visitor) {
+        visitParts(this::isDataRow, visitor);
+    }
+
+    private void visitParts(Predicate<Row> filter, Predicate<FilePart> visitor) {
+        try (CountingInputStream input = new CountingInputStream(Files.newInputStream(path));
+                Reader reader = openReader(input)) {
+            CsvSplitter splitter = new CsvSplitter(reader, delimiter, BLOCK_LENGTH);
+            long position = 0;
+            CsvSplitter.Block block;
+            while ((block = splitter.readBlock()) != null
+                    && visitor.test(new CsvPart(path, dialect, block, filter, input.getCount() - position))) {
+                position = input.getCount();
+            }
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+    }
+
+    /** A header recurs where files were concatenated. */
+    private boolean isDataRow(Row row) {
+        return row.number() >= firstDataLine
+                && (header.isEmpty()
+                        || !row.getCell(0).equals(header.getFirst())
+                        || !row.cells().equals(header));
+    }
+
+    private List<Row> readFirstRows() {
+        List<Row> rows = new ArrayList<>();
+        visitParts(_ -> rows.size() < SAMPLE_ROW_COUNT, part -> {
+            part.readRows(rows::add);
+            return rows.size() < SAMPLE_ROW_COUNT;
+        });
+        if (rows.isEmpty()) {
+            throw new InvalidInputException("%s is empty", path);
+        }
+        return rows;
+    }
+
+    private Optional<Row> findHeader(List<Row> rows, @Nullable Integer headerLine) {
+        if (headerLine == null) {
+            return HeaderDetector.findHeader(path, rows);
+        }
+        Optional<Row> headerRow =
+                rows.stream().filter(row -> row.number() == headerLine).findFirst();
+        if (headerRow.isEmpty() && headerLine != 0) {
+            throw new InvalidInputException("%s has no column names on --header-line %d", path, headerLine);
+        }
+        return headerRow;
+    }
+
+    private String readPrefix() {
+        try (InputStream input = Files.newInputStream(path);
+                Reader reader = openReader(input)) {
+            char[] text = new char[BUFFER_BYTES];
+            return new String(text, 0, CsvSplitter.fillBuffer(reader, text, 0));
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
+    }
+
+    private Reader openReader(InputStream input) throws IOException {
+        PushbackReader reader = new PushbackReader(new InputStreamReader(
+                compressed ? new GZIPInputStream(input, BUFFER_BYTES) : new BufferedInputStream(input, BUFFER_BYTES),
+                encoding.newDecoder()));
+        int first = reader.read();
+        if (first >= 0 && first != BYTE_ORDER_MARK) {
+            reader.unread(first);
+        }
+        return reader;
+    }
+
+    private InvalidInputException createReadError(IOException cause) {
+        return cause instanceof CharacterCodingException
+                ? new InvalidInputException(
+                        "%s is not %s text; pass its encoding, such as --encoding windows-1252 or --encoding UTF-16",
+                        path, encoding)
+                : new InvalidInputException("cannot read %s: %s", path, cause.getMessage());
+    }
+}

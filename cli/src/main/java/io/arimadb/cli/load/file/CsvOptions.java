@@ -1,0 +1,33 @@
+package io.arimadb.cli.load.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Overrides for what is otherwise detected in a CSV file. */
+public final class CsvOptions {
+    @Option(
+            names = "--delimiter",
+            paramLabel = "CHARACTER",
+            description = "Default: detected among comma, semicolon, tab and |.")
+    @Nullable
+    Character delimiter;
+
+    @Option(names = "--encoding", paramLabel = "NAME", description = "Such as windows-1252 or UTF-16 (default: UTF-8).")
+    Charset encoding = UTF_8;
+
+    @Option(
+            names = "--header-line",
+            paramLabel = "N",
+            description = "The line with the column names, or 0 for none (default: detected).")
+    @Nullable
+    Integer headerLine;
+
+    @Option(
+            names = "--data-line",
+            paramLabel = "N",
+            description = "The first line with data (default: the line after the header).")
+    int dataLine = 1;
+}

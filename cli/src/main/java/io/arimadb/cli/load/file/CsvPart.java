@@ -1,0 +1,70 @@
+package io.arimadb.cli.load.file;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.arimadb.cli.client.InvalidInputException;
+import java.io.CharArrayReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Parses one block of a CSV file, and yields the rows that are not blank and that pass {@code filter}. */
+record CsvPart(
+        Path path, CsvReader.CsvReaderBuilder dialect, CsvSplitter.Block block, Predicate<Row> filter, long byteCount)
+        implements FilePart {
+    static CsvReader.CsvReaderBuilder createDialect(char delimiter) {
+        return CsvReader.builder()
+                .fieldSeparator(delimiter)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .allowUnclosedQuote(false);
+    }
+
+    @Override
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    @Override
+    public void readRows(Consumer<Row> consumer) {
+        RowBuilder builder = new RowBuilder();
+        try {
+            for (Row row : dialect.build(builder, new CharArrayReader(block.text(), 0, block.length()))) {
+                if (row.getWidth() > 0 && filter.test(row)) {
+                    consumer.accept(row);
+                }
+            }
+        } catch (CsvParseException e) {
+            throw new InvalidInputException(
+                    "%s, line %d, column %d: the closing quote is missing or is followed by text",
+                    path, builder.getLineNumber(), builder.cells.size() + 1);
+        }
+    }
+
+    private final class RowBuilder extends AbstractBaseCsvCallbackHandler<Row> {
+        private List<String> cells = new ArrayList<>();
+
+        @Override
+        protected void handleBegin(long startingLineNumber) {
+            cells = new ArrayList<>(cells.size());
+        }
+
+        @Override
+        protected void handleField(int fieldIndex, char[] buffer, int offset, int length, boolean quoted) {
+            cells.add(new String(buffer, offset, length).trim());
+        }
+
+        @Override
+        protected Row buildRecord() {
+            return new Row(getLineNumber(), cells);
+        }
+
+        long getLineNumber() {
+            return block.precedingLineCount() + getStartingLineNumber();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.arimadb.cli.load.file;
+
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A file to load. It can be read more than once. */
+public interface InputFile {
+    int SAMPLE_ROW_COUNT = 1000;
+
+    /** Opens a file by its content, whatever its extension. */
+    static InputFile open(Path path, CsvOptions options) throws IOException {
+        if (Files.exists(path) && !Files.isRegularFile(path)) {
+            throw new InvalidInputException("%s is not a regular file; to load from a pipe, use psql's \\copy", path);
+        }
+        String magic;
+        try (InputStream input = Files.newInputStream(path)) {
+            magic = new String(input.readNBytes(4), StandardCharsets.ISO_8859_1);
+        }
+        return switch (magic) {
+            case "PAR1" -> new ParquetFile(path);
+            case "PK\3\4" ->
+                throw new InvalidInputException(
+                        "%s is a ZIP archive or a spreadsheet; extract it or save it as CSV", path);
+            default -> new CsvFile(path, magic.startsWith("\37\213"), options);
+        };
+    }
+
+    Path getPath();
+
+    /** Returns the column names, or an empty list if the file has no header. */
+    List<String> getHeader();
+
+    /** Returns about the first {@link #SAMPLE_ROW_COUNT} data rows. */
+    List<Row> getSample();
+
+    /** Returns the decimal separator that files of this dialect normally use. */
+    DecimalSeparator getConventionalSeparator();
+
+    /** Names a row's location for an error message. */
+    String describeLocation(Row row);
+
+    /** Passes the parts that hold the data rows to {@code visitor}, in order, until it returns false. */
+    void visitParts(Predicate<FilePart> visitor);
+}

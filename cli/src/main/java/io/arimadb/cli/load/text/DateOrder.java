@@ -1,0 +1,29 @@
+package io.arimadb.cli.load.text;
+
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.util.List;
+import java.util.Optional;
+
+/** The order of day, month and year in a date of three numbers. */
+public enum DateOrder {
+    DMY,
+    MDY,
+    YMD;
+
+    /** Returns the date that the three {@code fields} denote in this order. Two-digit years are 1970 to 2069. */
+    Optional<LocalDate> findDate(List<String> fields) {
+        String yearField = fields.get(name().indexOf('Y'));
+        int year = Integer.parseInt(yearField);
+        int month = Integer.parseInt(fields.get(name().indexOf('M')));
+        int day = Integer.parseInt(fields.get(name().indexOf('D')));
+        if (yearField.length() == 2) {
+            year += year < 70 ? 2000 : 1900;
+        } else if (yearField.length() != 4) {
+            return Optional.empty();
+        }
+        return month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day)
+                ? Optional.of(LocalDate.of(year, month, day))
+                : Optional.empty();
+    }
+}

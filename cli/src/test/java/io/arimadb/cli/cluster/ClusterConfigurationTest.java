@@ -1,0 +1,56 @@
+package io.arimadb.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.common.TaskGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterConfigurationTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void concurrentClustersGetDistinctPorts() {
+        List<ClusterSpec> specs =
+                TaskGroup.mapConcurrently(List.of("a", "b", "c", "d"), name -> configureCluster(name, 3, 50));
+        assertThat(specs.stream().flatMap(spec -> spec.nodes().stream()).flatMap(node -> node.getPorts().stream()))
+                .hasSize(4 * (3 * 4 + 50 * 2))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void addingWorkersKeepsNodesAndReplicationFactor() {
+        ClusterSpec created = configureCluster("a", 1, 2);
+        ClusterSpec extended = configureCluster("a", null, 5);
+        assertThat(extended.nodes()).hasSize(6).containsAll(created.nodes());
+        assertThat(extended.replicationFactor()).isEqualTo(2);
+        assertThat(configureCluster("b", 1, 5).replicationFactor()).isEqualTo(3);
+    }
+
+    @Test
+    void refusesUnsupportedTopology() {
+        configureCluster("a", 1, 2);
+        assertThatThrownBy(() -> configureCluster("a", 3, 2)).hasMessageContaining("fixed at 1");
+        assertThatThrownBy(() -> configureCluster("a", 1, 1)).hasMessageContaining("only adds workers");
+        assertThatThrownBy(() -> configureCluster("b", 2, 1)).hasMessageContaining("1, 3 or 5");
+    }
+
+    private ClusterSpec configureCluster(String name, Integer coordinatorCount, int workerCount) {
+        try {
+            LocalCluster.configure(
+                    directory.resolve(name),
+                    new ClusterOptions(0, coordinatorCount, workerCount, null, null),
+                    LaunchSettings.DEFAULT,
+                    true);
+            return ClusterSpec.read(directory.resolve(name));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.cli.load.LoadedFile.loadIntoTable;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CellConversionTest {
+    private static final TableSchema TABLE = TableSchema.of(
+            List.of(new Column("ts", ColumnType.TIMESTAMP), new Column("demand_mw", ColumnType.INTEGER)), null);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2024-01-31T13:30",
+                "2024/1/31 13:30:00",
+                "2024.01.31 13:30",
+                "20240131 13:30",
+                "31/01/2024 13:30",
+                "31.01.2024, 13:30:00",
+                "1/31/2024 1:30 PM",
+                "1/31/24 13:30",
+                "2024-01-31 01:30:00 pm",
+                "31 Jan 2024 13:30",
+                "31-JAN-24 13:30",
+                "31JAN2024:13:30:00",
+                "Wednesday, January 31st, 2024 1:30pm",
+                "2024-01-31 13:30:00,000"
+            })
+    void readsDateSpelling(String text) throws Exception {
+        assertThat(loadRows("time,v\n\"" + text + "\",1\n")).containsExactly("2024-01-31 13:30:00|1");
+    }
+
+    @Test
+    void readsOffsetsAndEndOfDay() throws Exception {
+        assertThat(loadRows("time,v\n2024-01-31T13:30:00+11:00,1\n31 Mar 2024 12:30 AM -0500,2\n2024-01-31 24:00Z,3\n"))
+                .containsExactly("2024-01-31 02:30:00+00|1", "2024-03-31 05:30:00+00|2", "2024-02-01 00:00:00+00|3");
+    }
+
+    @Test
+    void refusesAmbiguousDateWithoutOption() throws Exception {
+        String content = "day,v\n01/02/2024,1\n01/03/2024,2\n";
+        assertThatThrownBy(() -> loadRows(content))
+                .hasMessageContainingAll("line 2", "\"01/02/2024\"", "--date-order dmy or --date-order mdy");
+        assertThat(loadRows(content, "--date-order=dmy")).containsExactly("2024-02-01|1", "2024-03-01|2");
+        assertThat(loadRows(content, "--date-order=mdy")).containsExactly("2024-01-02|1", "2024-01-03|2");
+        assertThatThrownBy(() -> loadRows("day,v\n24/01/31,1\n")).hasMessageContaining("dmy or --date-order ymd");
+    }
+
+    @Test
+    void findsDateOrderBeyondSample() throws Exception {
+        assertThat(loadRows("day,v\n" + "01/02/2024,1\n".repeat(50_000) + "01/13/2024,2\n"))
+                .startsWith("2024-01-02|1")
+                .endsWith("2024-01-13|2");
+    }
+
+    @Test
+    void refusesAmbiguousNumberWithoutOption() throws Exception {
+        assertThatThrownBy(() -> loadRows("ts;v\n1;1.234\n"))
+                .hasMessageContainingAll("\"1.234\"", "--decimal-separator");
+        assertThatThrownBy(() -> loadRows("ts,v\n1,\"1,234\"\n")).hasMessageContaining("--decimal-separator");
+        assertThat(loadRows("ts;v\n1;1.234\n", "--decimal-separator=comma")).containsExactly("1|1234");
+        assertThat(loadRows("ts;v\n1;1,234\n")).containsExactly("1|1.234");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2024-01-31, 48, 2024-01-31 00:00, 2024-01-31 23:30",
+        "2024-03-31, 46, 2024-03-31 00:00, 2024-03-31 22:30",
+        "2024-10-27, 50, 2024-10-26 23:00, 2024-10-27 23:30"
+    })
+    void numbersPeriodsFromLocalMidnight(String date, int periodCount, String firstTime, String lastTime)
+            throws Exception {
+        String[] options = {
+            "--time-column=Date",
+            "--period-column=settlement_period",
+            "--period-minutes=30",
+            "--time-zone=Europe/London"
+        };
+        String content = "Date,Settlement Period\n"
+                + IntStream.rangeClosed(1, periodCount)
+                        .mapToObj(period -> date + "," + period + "\n")
+                        .collect(joining());
+        assertThat(loadRows(content, options))
+                .hasSize(periodCount)
+                .isSorted()
+                .startsWith(firstTime + ":00+00|1")
+                .endsWith(lastTime + ":00+00|" + periodCount);
+        assertThatThrownBy(() -> loadRows(content + date + "," + (periodCount + 1), options))
+                .hasMessageContainingAll("column \"Settlement Period\"", "periods 1 to " + periodCount);
+    }
+
+    @Test
+    void combinesDateAndTimeOfDay() throws Exception {
+        assertThat(loadRows("Date,Time,v\n31/01/2024,1:30 PM,5\n", "--time-of-day-column=Time"))
+                .containsExactly("2024-01-31 13:30:00|1:30 PM|5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            9,oops     | column "v", value "oops"
+            oops,oops  | column "ts", value "oops"
+            ,2.5       | column "ts", value ""
+            9.5,2.5    | column "ts", value "9.5"
+            9,1e999    | column "v", value "1e999"
+            9,"2,5"    | column "v", value "2,5"
+            9,1,234.5  | column 3, value "234.5"
+            9          | column "ts", value "9"
+            9,"2.5     | column 2
+            """)
+    void reportsInvalidRowAtAnyLine(String invalidRow, String expectedMessage) {
+        for (int precedingCount : new int[] {0, 1, 200_000}) {
+            String content =
+                    "ts,v\r\n" + "1,2.5\r\n".repeat(precedingCount) + invalidRow + "\r\n" + "3,4.5\r\n".repeat(5);
+            assertThatThrownBy(() -> loadRows(content))
+                    .hasMessageContaining("data.csv, line " + (precedingCount + 2) + ", " + expectedMessage);
+        }
+    }
+
+    @Test
+    void distinguishesMissingValuesFromText() throws Exception {
+        assertThat(loadRows("ts,v,region\n1,,NA\n2,NA,\n3,n/a,EU\n4,NaN,EU\n", "--null=n/a"))
+                .containsExactly("1|NULL|NA", "2|NULL|NULL", "3|NULL|EU", "4|NaN|EU");
+    }
+
+    @Test
+    void neverTakesIntegerReadingsForTime() {
+        assertThatThrownBy(() -> loadRows("when,v\n45000.25,700\n45000.5,650\n"))
+                .hasMessageContaining("--time-column");
+        assertThatThrownBy(() -> loadRows("time,v\n45000.25,600\n45000.5,650\n"))
+                .hasMessageContaining("serial numbers");
+    }
+
+    @Test
+    void matchesColumnsOfExistingTableByName() throws Exception {
+        LoadedFile loaded = loadIntoTable(TABLE, writeFile("Demand MW,Note,TS\n12.0,a,2024-01-31\n"));
+        assertThat(loaded.rows()).containsExactly("2024-01-31 00:00:00|12");
+        assertThat(loaded.notices()).singleElement().asString().contains("[Note]");
+        assertThatThrownBy(() -> loadIntoTable(TABLE, writeFile("ts,temperature\n2024-01-31,12\n")))
+                .hasMessageContainingAll("[demand_mw]", "--columns");
+    }
+
+    @Test
+    void refusesToDropOffset() throws Exception {
+        Path file = writeFile("ts,demand_mw\n2024-01-31T13:00+11:00,1\n");
+        assertThatThrownBy(() -> loadIntoTable(TABLE, file)).hasMessageContaining("--time-zone");
+        assertThat(loadIntoTable(TABLE, file, "--time-zone=UTC").rows()).containsExactly("2024-01-31 02:00:00|1");
+    }
+
+    private List<String> loadRows(String content, String... options) throws Exception {
+        return loadIntoNewTable(writeFile(content), options).rows();
+    }
+
+    private Path writeFile(String content) throws IOException {
+        return Files.writeString(directory.resolve("data.csv"), content);
+    }
+}
