@@ -8,6 +8,7 @@ import io.arimadb.storage.ColumnVector;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** Maps stored columns and their values to {@link PgType} and back. */
@@ -26,6 +27,8 @@ public final class ColumnTypes {
             case DATE -> PgType.DATE;
             case BOOLEAN -> PgType.BOOL;
             case TEXT -> PgType.TEXT;
+            case DOUBLE_ARRAY -> PgType.FLOAT8_ARRAY;
+            case INTEGER_ARRAY -> PgType.INT4_ARRAY;
         };
     }
 
@@ -68,6 +71,8 @@ public final class ColumnTypes {
             case DATE -> LocalDate.ofEpochDay(longs[rowIndex]);
             case BOOLEAN -> longs[rowIndex] != 0;
             case TEXT -> vector.getText(rowIndex);
+            case DOUBLE_ARRAY, INTEGER_ARRAY ->
+                toPgType(vector.getType()).parseText(vector.getText(rowIndex), ZoneOffset.UTC);
         };
     }
 

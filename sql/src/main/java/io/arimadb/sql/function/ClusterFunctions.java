@@ -1,0 +1,31 @@
+package io.arimadb.sql.function;
+
+import io.arimadb.coordinator.Coordinator;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** The functions that change the cluster. Only administrators may call them. */
+final class ClusterFunctions {
+    static final SqlFunction<Integer> DECOMMISSION_WORKER = new SqlFunction<>(
+            "arimadb_decommission_worker",
+            List.of(Parameter.createRequired("worker_id", PgType.INT4)),
+            new RowType<Integer>().withColumn("worker_id", PgType.INT4, workerId -> workerId),
+            ClusterFunctions::decommissionWorker);
+
+    private ClusterFunctions() {}
+
+    private static List<Integer> decommissionWorker(FunctionCall call) {
+        Coordinator coordinator = call.scope().getCoordinator();
+        int workerId = call.getArgument("worker_id", Integer.class);
+        coordinator
+                .getCatalog()
+                .read()
+                .checkAdministrator(call.scope().getContext().getUser(), "decommission a worker");
+        coordinator.getMembership().decommissionWorker(workerId);
+        return List.of(workerId);
+    }
+}

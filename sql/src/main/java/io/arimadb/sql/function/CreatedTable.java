@@ -1,0 +1,28 @@
+package io.arimadb.sql.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.type.PgType;
+
+/** The result row of a function that creates a table. */
+record CreatedTable(String name, long rowCount) {
+    static final RowType<CreatedTable> ROW_TYPE = new RowType<CreatedTable>()
+            .withColumn("table_name", PgType.TEXT, CreatedTable::name)
+            .withColumn("row_count", PgType.INT8, CreatedTable::rowCount);
+
+    /** Returns {@code name}, or throws if a query could not refer to a table of that name. */
+    static String checkName(String name) {
+        if (name.isEmpty()) {
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "the table name must not be empty");
+        }
+        SqlLimits.checkLimit(
+                "the byte length of the table name", name.getBytes(UTF_8).length, SqlLimits.MAX_IDENTIFIER_BYTES);
+        PgCatalog.checkTableName(name);
+        return name;
+    }
+}

@@ -1,0 +1,97 @@
+package io.arimadb.sql.function;
+
+import static io.arimadb.sql.function.ForecastFunctions.FIT_ID;
+import static io.arimadb.sql.function.ForecastFunctions.getFitId;
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.diagnostics.Root;
+import io.arimadb.model.diagnostics.Roots;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** The functions that examine a series or a fitted model. */
+final class DiagnosticFunctions {
+    private static final int DEFAULT_MAX_LAG = 48;
+    private static final Parameter MAX_LAG = Parameter.createOptional("max_lag", PgType.INT4);
+
+    private static final RowType<CorrelogramLag> CORRELOGRAM = new RowType<CorrelogramLag>()
+            .withColumn("lag", PgType.INT4, CorrelogramLag::lag)
+            .withColumn("acf", PgType.FLOAT8, CorrelogramLag::acf)
+            .withColumn("pacf", PgType.FLOAT8, CorrelogramLag::pacf)
+            .withColumn("std_error", PgType.FLOAT8, CorrelogramLag::standardError);
+
+    static final SqlFunction<CorrelogramLag> ACF = new SqlFunction<>(
+            "arima_acf",
+            SearchArguments.appendRowParameters(
+                    SearchArguments.SOURCE_TABLE,
+                    SearchArguments.VALUE_COLUMN,
+                    MAX_LAG,
+                    Parameter.createOptional("differencing", PgType.TEXT)),
+            CORRELOGRAM,
+            call -> call.scope()
+                    .getFits()
+                    .computeSeriesCorrelogram(
+                            SearchArguments.createRequest(
+                                    call,
+                                    call.findArgument("differencing", String.class)
+                                            .orElse("(0,0,0)")),
+                            getMaxLag(call)));
+
+    static final SqlFunction<CorrelogramLag> RESIDUAL_ACF = new SqlFunction<>(
+            "arima_residual_acf",
+            List.of(FIT_ID, MAX_LAG),
+            CORRELOGRAM,
+            DiagnosticFunctions::computeResidualCorrelogram);
+
+    static final SqlFunction<CorrelogramLag> LJUNG_BOX = new SqlFunction<>(
+            "arima_ljung_box",
+            List.of(FIT_ID, MAX_LAG),
+            new RowType<CorrelogramLag>()
+                    .withColumn("lag", PgType.INT4, CorrelogramLag::lag)
+                    .withColumn("statistic", PgType.FLOAT8, CorrelogramLag::ljungBox)
+                    .withColumn("degrees_of_freedom", PgType.INT4, CorrelogramLag::degreesOfFreedom)
+                    .withColumn("p_value", PgType.FLOAT8, lag -> lag.degreesOfFreedom() == 0 ? null : lag.pValue()),
+            DiagnosticFunctions::computeResidualCorrelogram);
+
+    static final SqlFunction<Root> ROOTS = new SqlFunction<>(
+            "arima_roots",
+            List.of(FIT_ID),
+            new RowType<Root>()
+                    .withColumn("polynomial", PgType.TEXT, Root::polynomial)
+                    .withColumn("period", PgType.INT4, Root::period)
+                    .withColumn("real_part", PgType.FLOAT8, Root::real)
+                    .withColumn("imaginary_part", PgType.FLOAT8, Root::imaginary)
+                    .withColumn("modulus", PgType.FLOAT8, Root::modulus),
+            call -> Roots.compute(requireNonNull(call.scope()
+                            .getFits()
+                            .getCompleteFit(getFitId(call))
+                            .result())
+                    .model()));
+
+    static final SqlFunction<CreatedTable> RESIDUALS = new SqlFunction<>(
+            "arima_residuals",
+            List.of(FIT_ID, Parameter.createRequired("output_table", PgType.TEXT)),
+            CreatedTable.ROW_TYPE,
+            call -> {
+                String tableName = CreatedTable.checkName(call.getArgument("output_table", String.class));
+                long rowCount = call.scope()
+                        .getFits()
+                        .writeResiduals(getFitId(call), call.scope().getWritableTransaction(), tableName);
+                return List.of(new CreatedTable(tableName, rowCount));
+            });
+
+    private DiagnosticFunctions() {}
+
+    private static List<CorrelogramLag> computeResidualCorrelogram(FunctionCall call) {
+        return call.scope().getFits().computeResidualCorrelogram(getFitId(call), getMaxLag(call));
+    }
+
+    private static int getMaxLag(FunctionCall call) {
+        return call.findArgument(MAX_LAG.name(), Integer.class).orElse(DEFAULT_MAX_LAG);
+    }
+}

@@ -1,0 +1,136 @@
+package io.arimadb.sql.function;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.FitFilter;
+import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.fit.Forecast;
+import io.arimadb.model.forecast.Backtest;
+import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.type.Casts;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.ColumnVector;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The functions that forecast with a fitted model. */
+final class ForecastFunctions {
+    static final double DEFAULT_LEVEL = 0.95;
+    static final Parameter FIT_ID = Parameter.createRequired("fit_id", PgType.INT8);
+
+    private static final int DEFAULT_STEP_COUNT = 48;
+    private static final Parameter LEVEL = Parameter.createOptional("level", PgType.FLOAT8);
+
+    static final SqlFunction<ForecastRow> FORECAST = new SqlFunction<>(
+            "arima_forecast",
+            List.of(
+                    FIT_ID,
+                    Parameter.createOptional("steps", PgType.INT4),
+                    LEVEL,
+                    Parameter.createOptional("from_newest_rows", PgType.BOOL)),
+            createRowType(PgType.TEXT),
+            ForecastFunctions::computeForecast,
+            call -> createRowType(getTimeType(call)));
+
+    static final SqlFunction<BacktestResult> BACKTEST = new SqlFunction<>(
+            "arima_backtest",
+            List.of(
+                    FIT_ID,
+                    Parameter.createRequired("steps", PgType.INT4),
+                    Parameter.createRequired("origin_count", PgType.INT4),
+                    LEVEL,
+                    Parameter.createOptional("naive_period", PgType.INT4)),
+            new RowType<BacktestResult>()
+                    .withColumn("steps", PgType.INT4, BacktestResult::stepCount)
+                    .withColumn("origin_count", PgType.INT4, BacktestResult::originCount)
+                    .withColumn("mape", PgType.FLOAT8, result -> result.model().mape())
+                    .withColumn("mae", PgType.FLOAT8, result -> result.model().mae())
+                    .withColumn("rmse", PgType.FLOAT8, result -> result.model().rmse())
+                    .withColumn("coverage", PgType.FLOAT8, BacktestResult::coverage)
+                    .withColumn("naive_period", PgType.INT4, BacktestResult::naivePeriod)
+                    .withColumn(
+                            "naive_mape",
+                            PgType.FLOAT8,
+                            result -> result.naive().mape())
+                    .withColumn(
+                            "naive_mae", PgType.FLOAT8, result -> result.naive().mae())
+                    .withColumn(
+                            "naive_rmse",
+                            PgType.FLOAT8,
+                            result -> result.naive().rmse()),
+            call -> List.of(call.scope()
+                    .getFits()
+                    .runBacktest(
+                            getFitId(call),
+                            new Backtest(
+                                    call.getArgument("steps", Integer.class),
+                                    call.getArgument("origin_count", Integer.class),
+                                    getLevel(call),
+                                    call.findArgument("naive_period", Integer.class)
+                                            .orElse(0)))));
+
+    record ForecastRow(ForecastStep step, PgType timeType, Object time, ZoneId timeZone) {
+        Object castTime(PgType columnType) {
+            if (columnType != timeType && columnType != PgType.TEXT) {
+                throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            }
+            return Casts.castValue(time, timeType, columnType, timeZone);
+        }
+    }
+
+    private ForecastFunctions() {}
+
+    static long getFitId(FunctionCall call) {
+        return call.getArgument(FIT_ID.name(), Long.class);
+    }
+
+    private static double getLevel(FunctionCall call) {
+        return call.findArgument(LEVEL.name(), Double.class).orElse(DEFAULT_LEVEL);
+    }
+
+    private static RowType<ForecastRow> createRowType(PgType timeType) {
+        return new RowType<ForecastRow>()
+                .withColumn("step", PgType.INT4, row -> row.step().step())
+                .withColumn("time", timeType, row -> row.castTime(timeType))
+                .withColumn("forecast", PgType.FLOAT8, row -> row.step().forecast())
+                .withColumn("std_error", PgType.FLOAT8, row -> row.step().standardError())
+                .withColumn("lower_bound", PgType.FLOAT8, row -> row.step().lowerBound())
+                .withColumn("upper_bound", PgType.FLOAT8, row -> row.step().upperBound());
+    }
+
+    private static PgType getTimeType(FunctionCall call) {
+        try (Stream<FitRow> fits = call.scope().getFits().listFits(new FitFilter(getFitId(call), null))) {
+            return fits.findFirst()
+                    .map(fit -> ColumnTypes.toPgType(fit.timeColumnType()))
+                    .orElse(PgType.TEXT);
+        }
+    }
+
+    private static List<ForecastRow> computeForecast(FunctionCall call) {
+        Forecast forecast = call.scope()
+                .getFits()
+                .forecast(
+                        getFitId(call),
+                        call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
+                        getLevel(call),
+                        call.findArgument("from_newest_rows", Boolean.class).orElse(false));
+        ColumnVector times = new ColumnVector(forecast.timeColumnType());
+        forecast.steps().forEach(step -> times.appendLong(forecast.getKey(step)));
+        return forecast.steps().stream()
+                .map(step -> new ForecastRow(
+                        step,
+                        ColumnTypes.toPgType(times.getType()),
+                        requireNonNull(ColumnTypes.getValue(times, step.step() - 1)),
+                        call.scope().getContext().getTimeZone()))
+                .toList();
+    }
+}

@@ -1,0 +1,190 @@
+package io.arimadb.sql.function;
+
+import static io.arimadb.sql.query.relation.Parameter.createOptional;
+import static io.arimadb.sql.query.relation.Parameter.createRequired;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.fit.Forecast;
+import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.table.Aggregates;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** MADlib's ARIMA interface. Its output tables are ordinary tables; the hidden key of a model table is the fit id. */
+final class MadlibFunctions {
+    /** The text form of PostgreSQL's void. */
+    private static final ImmutableList<String> VOID_RESULT = ImmutableList.of("");
+
+    static final SqlFunction<String> TRAIN = new SqlFunction<>(
+            "madlib.arima_train",
+            List.of(
+                    createRequired("input_table", PgType.TEXT), createRequired("output_table", PgType.TEXT),
+                    createRequired("timestamp_column", PgType.TEXT), createRequired("timeseries_column", PgType.TEXT),
+                    createOptional("grouping_columns", PgType.TEXT), createOptional("include_mean", PgType.BOOL),
+                    createOptional("non_seasonal_orders", PgType.INT4_ARRAY),
+                            createOptional("optimizer_params", PgType.TEXT)),
+            new RowType<String>().withColumn("arima_train", PgType.TEXT, value -> value),
+            MadlibFunctions::trainModel);
+
+    static final SqlFunction<String> FORECAST = new SqlFunction<>(
+            "madlib.arima_forecast",
+            List.of(
+                    createRequired("model_table", PgType.TEXT),
+                    createRequired("output_table", PgType.TEXT),
+                    createRequired("steps_ahead", PgType.INT4)),
+            new RowType<String>().withColumn("arima_forecast", PgType.TEXT, value -> value),
+            MadlibFunctions::writeForecast);
+
+    private MadlibFunctions() {}
+
+    private static List<String> trainModel(FunctionCall call) {
+        StatementScope scope = call.scope();
+        Transaction transaction = scope.getWritableTransaction();
+        SearchRequest request = MadlibArguments.createRequest(call);
+        String modelTable = getOutputName(call, "");
+        String summaryTable = getOutputName(call, "_summary");
+        String residualTable = getOutputName(call, "_residual");
+        FitRow fit = SearchFunctions.waitForSearch(scope, SearchFunctions.submitSearch(scope, request))
+                .getFirst();
+        if (fit.result() == null) {
+            throw new ArimadbException(requireNonNull(fit.errorCode()), requireNonNull(fit.error()));
+        }
+        FittedModel model = fit.result().model();
+        writeFitTable(transaction, modelTable, createModelColumns(model), fit);
+        writeFitTable(
+                transaction,
+                summaryTable,
+                createSummaryColumns(model, MadlibArguments.getIdentifier(call, "timestamp_column")),
+                fit);
+        scope.getFits().writeResiduals(fit.fitId(), transaction, residualTable);
+        return VOID_RESULT;
+    }
+
+    private static List<String> writeForecast(FunctionCall call) {
+        StatementScope scope = call.scope();
+        String outputTable = getOutputName(call, "");
+        long fitId = readFitId(scope.getTables(), MadlibArguments.getIdentifier(call, "model_table"));
+        Forecast forecast = scope.getFits()
+                .forecast(fitId, call.getArgument("steps_ahead", Integer.class), ForecastFunctions.DEFAULT_LEVEL, true);
+        RowType<ForecastStep> columns = new RowType<ForecastStep>()
+                .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
+                .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);
+        writeTable(scope.getWritableTransaction(), outputTable, columns, "steps_ahead", forecast.steps());
+        return VOID_RESULT;
+    }
+
+    /** Checks the name before the fit, which may take long. */
+    private static String getOutputName(FunctionCall call, String suffix) {
+        String name = CreatedTable.checkName(MadlibArguments.getIdentifier(call, "output_table") + suffix);
+        if (call.scope().getTables().findTable(name).isPresent()) {
+            throw new ArimadbException(ErrorCode.DUPLICATE_TABLE, "output table \"%s\" already exists".formatted(name));
+        }
+        return name;
+    }
+
+    private static long readFitId(ReadView tables, String modelTable) {
+        TableSchema schema = tables.getTable(modelTable).schema();
+        if (schema.getTimeColumn().name().equals(TableColumns.HIDDEN_KEY)) {
+            Aggregates keys = tables.aggregateRows(modelTable, KeyRange.ALL, List.of(schema.timeColumnIndex()));
+            if (keys.rowCount() == 1) {
+                return requireNonNull(keys.columns().getFirst().min()).longValue();
+            }
+        }
+        throw new ArimadbException(
+                ErrorCode.INVALID_PARAMETER_VALUE,
+                "model_table \"%s\" is not an output of madlib.arima_train".formatted(modelTable));
+    }
+
+    private static RowType<FitRow> createModelColumns(FittedModel model) {
+        RowType<FitRow> columns = new RowType<>();
+        if (model.order().getArLag() > 0) {
+            columns = columns.withColumn("ar_params", PgType.FLOAT8_ARRAY, _ -> model.getArCoefficients(0))
+                    .withColumn("ar_std_errors", PgType.FLOAT8_ARRAY, _ -> model.getArStandardErrors(0));
+        }
+        if (model.order().getMaLag() > 0) {
+            columns = columns.withColumn("ma_params", PgType.FLOAT8_ARRAY, _ -> model.getMaCoefficients(0))
+                    .withColumn("ma_std_errors", PgType.FLOAT8_ARRAY, _ -> model.getMaStandardErrors(0));
+        }
+        if (model.hasMean()) {
+            columns = columns.withColumn("mean", PgType.FLOAT8, _ -> model.getMean())
+                    .withColumn("mean_std_error", PgType.FLOAT8, _ -> model.getMeanStandardError());
+        }
+        return columns;
+    }
+
+    private static RowType<FitRow> createSummaryColumns(FittedModel model, String timeColumn) {
+        Order.Factor order = model.order().factors().getFirst();
+        return new RowType<FitRow>()
+                .withColumn("input_table", PgType.TEXT, fit -> fit.request().tableName())
+                .withColumn("timestamp_col", PgType.TEXT, _ -> timeColumn)
+                .withColumn("timeseries_col", PgType.TEXT, fit -> fit.request().valueColumn())
+                .withColumn("non_seasonal_orders", PgType.INT4_ARRAY, _ -> List.of(order.p(), order.d(), order.q()))
+                .withColumn("include_mean", PgType.BOOL, _ -> model.hasMean())
+                .withColumn("residual_variance", PgType.FLOAT8, _ -> model.getResidualVariance())
+                .withColumn("log_likelihood", PgType.FLOAT8, _ -> model.getLogLikelihood())
+                .withColumn("iter_num", PgType.INT4, _ -> model.iterationCount())
+                .withColumn(
+                        "exec_time (s)",
+                        PgType.FLOAT8,
+                        fit -> Duration.between(fit.submittedAt(), fit.finishedAt())
+                                        .toMillis()
+                                / 1e3);
+    }
+
+    private static void writeFitTable(Transaction transaction, String tableName, RowType<FitRow> columns, FitRow fit) {
+        writeTable(
+                transaction,
+                tableName,
+                columns.withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, FitRow::fitId),
+                TableColumns.HIDDEN_KEY,
+                List.of(fit));
+    }
+
+    private static <T> void writeTable(
+            Transaction transaction, String tableName, RowType<T> rowType, String timeColumn, List<T> rows) {
+        List<Column> columns = new ArrayList<>();
+        List<ColumnVector> vectors = new ArrayList<>();
+        for (ResultColumn column : rowType.getColumns()) {
+            ColumnType type = Arrays.stream(ColumnType.values())
+                    .filter(candidate -> ColumnTypes.toPgType(candidate) == column.type())
+                    .findFirst()
+                    .orElseThrow();
+            ColumnVector vector = new ColumnVector(type);
+            for (T row : rows) {
+                Object value = requireNonNull(rowType.getValue(row, columns.size()));
+                ColumnTypes.appendValue(
+                        vector, type.isStoredAsText() ? column.type().formatText(value, ZoneOffset.UTC) : value);
+            }
+            columns.add(new Column(column.name(), type));
+            vectors.add(vector);
+        }
+        transaction.createTable(tableName, TableSchema.of(columns, timeColumn));
+        transaction.append(tableName, new RowBatch(vectors, rows.size()));
+    }
+}

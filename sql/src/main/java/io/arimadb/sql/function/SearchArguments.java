@@ -1,0 +1,108 @@
+package io.arimadb.sql.function;
+
+import static io.arimadb.sql.query.relation.Parameter.createOptional;
+import static io.arimadb.sql.query.relation.Parameter.createRequired;
+
+import com.google.common.collect.ImmutableList;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.KeyRange;
+import java.util.Optional;
+
+/** The parameters that select a series and configure a search. */
+final class SearchArguments {
+    static final Parameter SOURCE_TABLE = createRequired("source_table", PgType.TEXT);
+    static final Parameter VALUE_COLUMN = createRequired("value_column", PgType.TEXT);
+
+    /** The time bounds are text, since their type is that of the table's time column. */
+    private static final ImmutableList<Parameter> ROW_PARAMETERS = ImmutableList.of(
+            createOptional("time_from", PgType.TEXT),
+            createOptional("time_to", PgType.TEXT),
+            createOptional("on_duplicate", PgType.TEXT),
+            createOptional("on_gap", PgType.TEXT));
+
+    static final ImmutableList<Parameter> SEARCH_PARAMETERS = appendRowParameters(
+            SOURCE_TABLE,
+            VALUE_COLUMN,
+            createRequired("orders", PgType.TEXT),
+            createOptional("chunk_rows", PgType.INT8),
+            createOptional("include_mean", PgType.BOOL),
+            createOptional("initial_values", PgType.TEXT),
+            createOptional("lagging", PgType.TEXT),
+            createOptional("seed_states", PgType.BOOL),
+            createOptional("request_id", PgType.TEXT));
+
+    private SearchArguments() {}
+
+    static ImmutableList<Parameter> appendRowParameters(Parameter... parameters) {
+        return ImmutableList.<Parameter>builder()
+                .add(parameters)
+                .addAll(ROW_PARAMETERS)
+                .build();
+    }
+
+    static SearchRequest createRequest(FunctionCall call, String orders) {
+        FitOptions defaults = FitOptions.DEFAULT;
+        return new SearchRequest(
+                call.scope().getContext().getUser(),
+                call.getArgument("source_table", String.class),
+                call.getArgument("value_column", String.class),
+                orders,
+                call.findArgument("request_id", String.class).orElse(null),
+                call.findArgument("chunk_rows", Long.class).orElse((long) SearchRequest.DEFAULT_CHUNK_ROWS),
+                getKeyRange(call),
+                call.findEnum("on_duplicate", OnDuplicate.class).orElse(OnDuplicate.ERROR),
+                call.findEnum("on_gap", OnGap.class).orElse(null),
+                defaults.withIncludeMean(
+                                call.findArgument("include_mean", Boolean.class).orElse(null))
+                        .withInitialValues(call.findEnum("initial_values", FitOptions.InitialValues.class)
+                                .orElse(defaults.initialValues()))
+                        .withLagging(call.findEnum("lagging", FitOptions.Lagging.class)
+                                .orElse(defaults.lagging()))
+                        .withSeedStates(
+                                call.findArgument("seed_states", Boolean.class).orElse(defaults.seedStates())));
+    }
+
+    private static KeyRange getKeyRange(FunctionCall call) {
+        long firstKey = findKey(call, "time_from").orElse(Long.MIN_VALUE);
+        long lastKey = findKey(call, "time_to").orElse(Long.MAX_VALUE);
+        if (firstKey > lastKey) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "time_from %s is after time_to %s"
+                            .formatted(
+                                    call.getArgument("time_from", String.class),
+                                    call.getArgument("time_to", String.class)));
+        }
+        return new KeyRange(firstKey, lastKey);
+    }
+
+    private static Optional<Long> findKey(FunctionCall call, String name) {
+        return call.findArgument(name, String.class).map(text -> {
+            Column column = call.scope()
+                    .getTables()
+                    .getTable(call.getArgument("source_table", String.class))
+                    .schema()
+                    .getTimeColumn();
+            try {
+                return ColumnTypes.toKey(ColumnTypes.toPgType(column.type())
+                        .parseText(text, call.scope().getContext().getTimeZone()));
+            } catch (ArimadbException e) {
+                throw new ArimadbException(
+                        e.getCode(),
+                        "%s must be a value of the time column \"%s\": %s"
+                                .formatted(name, column.name(), e.getMessage()),
+                        e);
+            }
+        });
+    }
+}

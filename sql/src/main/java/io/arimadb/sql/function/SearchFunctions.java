@@ -1,0 +1,91 @@
+package io.arimadb.sql.function;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.fit.FitStatus;
+import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.sql.view.FitColumns;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** The functions that start, await, cancel and delete an order search. Each returns its rows of {@code arima_fits}. */
+final class SearchFunctions {
+    static final SqlFunction<FitRow> FIT = createSubmittingFunction("arima_fit", SearchFunctions::waitForSearch);
+    static final SqlFunction<FitRow> SUBMIT = createSubmittingFunction(
+            "arima_submit", (scope, searchId) -> scope.getFits().getSearchFits(searchId));
+    static final SqlFunction<FitRow> WAIT = createSearchFunction("arima_wait", SearchFunctions::waitForSearch);
+
+    static final SqlFunction<FitRow> CANCEL = createSearchFunction("arima_cancel", (scope, searchId) -> {
+        scope.getFits().cancelSearch(scope.getContext().getUser(), searchId);
+        return scope.getFits().getSearchFits(searchId);
+    });
+
+    static final SqlFunction<FitRow> DELETE = createSearchFunction("arima_delete", (scope, searchId) -> {
+        List<FitRow> fits = scope.getFits().getSearchFits(searchId);
+        scope.getFits().deleteSearch(scope.getContext().getUser(), searchId);
+        return fits;
+    });
+
+    private SearchFunctions() {}
+
+    private static SqlFunction<FitRow> createSubmittingFunction(
+            String name, BiFunction<StatementScope, Long, List<FitRow>> continuation) {
+        return new SqlFunction<>(name, SearchArguments.SEARCH_PARAMETERS, FitColumns.ROW_TYPE, call -> {
+            SearchRequest request = SearchArguments.createRequest(call, call.getArgument("orders", String.class));
+            return continuation.apply(call.scope(), submitSearch(call.scope(), request));
+        });
+    }
+
+    private static SqlFunction<FitRow> createSearchFunction(
+            String name, BiFunction<StatementScope, Long, List<FitRow>> body) {
+        return new SqlFunction<>(
+                name,
+                List.of(Parameter.createRequired("search_id", PgType.INT8)),
+                FitColumns.ROW_TYPE,
+                call -> body.apply(call.scope(), call.getArgument("search_id", Long.class)));
+    }
+
+    static long submitSearch(StatementScope scope, SearchRequest request) {
+        // A fit reads only committed rows. Silently omitting the session's own writes would look like a wrong model.
+        if (scope.getContext().getTransaction().hasWritten(request.tableName())) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "this transaction has changed table \"%s\", but a fit reads only committed rows; COMMIT first"
+                            .formatted(request.tableName()));
+        }
+        return scope.getFits().submitSearch(request);
+    }
+
+    static List<FitRow> waitForSearch(StatementScope scope, long searchId) {
+        ProgressNotices notices = new ProgressNotices(scope.getContext());
+        try {
+            return scope.getFits()
+                    .waitForSearch(searchId, fits -> notices.reportProgress(describeProgress(searchId, fits)));
+        } catch (ArimadbException e) {
+            if (e.getCode() != ErrorCode.QUERY_CANCELED && !e.isRetryable()) {
+                throw e;
+            }
+            throw new ArimadbException(
+                    e.getCode(),
+                    "%1$s; search %2$d continues, see arima_wait(%2$d) and arima_cancel(%2$d)"
+                            .formatted(e.getMessage(), searchId),
+                    e);
+        }
+    }
+
+    private static String describeProgress(long searchId, List<FitRow> fits) {
+        long finishedCount =
+                fits.stream().filter(fit -> fit.status() != FitStatus.RUNNING).count();
+        String phase = fits.stream()
+                .filter(fit -> fit.phase() != null)
+                .findFirst()
+                .map(fit -> "; " + fit.order() + ": " + fit.phase())
+                .orElse("");
+        return "search %d: %d of %d fits finished%s".formatted(searchId, finishedCount, fits.size(), phase);
+    }
+}

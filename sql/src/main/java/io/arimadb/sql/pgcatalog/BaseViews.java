@@ -1,0 +1,175 @@
+package io.arimadb.sql.pgcatalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.table.TableDescription;
+import io.arimadb.sql.function.Functions;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.query.relation.View;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.sql.view.Views;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The facts from which the system catalogs are derived. Queries cannot name these views. */
+final class BaseViews {
+    // Object ids: PostgreSQL's own are below 10,000.
+    private static final long FIRST_ADMINISTRATOR_OID = 10;
+    private static final long FIRST_VIEW_OID = 15_000;
+    private static final long FIRST_FUNCTION_OID = 16_000;
+    private static final long FIRST_TABLE_OID = 16_384;
+    private static final long FIRST_HASHED_OID = 1L << 30;
+
+    private static final View<Relation> RELATIONS = new View<>(
+            "relations",
+            new RowType<Relation>()
+                    .withColumn("relation_id", PgType.OID, Relation::oid)
+                    .withColumn("relation_name", PgType.TEXT, Relation::name)
+                    .withColumn("owner_id", PgType.OID, relation -> getUserOid(relation.owner()))
+                    .withColumn("owner_name", PgType.TEXT, Relation::owner)
+                    .withColumn("is_view", PgType.BOOL, relation -> relation.oid() < FIRST_TABLE_OID)
+                    .withColumn("relation_rows", PgType.INT8, Relation::rowCount)
+                    .withColumn("relation_bytes", PgType.INT8, Relation::byteCount)
+                    .withColumn(
+                            "column_names",
+                            PgType.TEXT_ARRAY,
+                            relation -> Lists.transform(relation.columns(), ResultColumn::name))
+                    .withColumn(
+                            "column_types",
+                            PgType.OID_ARRAY,
+                            relation -> Lists.transform(
+                                    relation.columns(), column -> column.type().getOid()))
+                    .withColumn("not_null_columns", PgType.TEXT_ARRAY, Relation::notNullColumns),
+            scope -> Stream.concat(
+                    scope.getTables().listTables().stream().map(BaseViews::describeTable),
+                    Streams.mapWithIndex(Views.getViews().stream(), BaseViews::describeView)));
+
+    private static final View<PgType> TYPES = new View<>(
+            "types",
+            new RowType<PgType>()
+                    .withColumn("type_id", PgType.OID, PgType::getOid)
+                    .withColumn("type_name", PgType.TEXT, PgType::getCatalogName)
+                    .withColumn("sql_name", PgType.TEXT, PgType::getSqlName)
+                    .withColumn("type_length", PgType.INT2, PgType::getLength)
+                    .withColumn(
+                            "element_id",
+                            PgType.OID,
+                            type -> Optional.ofNullable(type.getElementType())
+                                    .map(PgType::getOid)
+                                    .orElse(0))
+                    .withColumn(
+                            "array_id",
+                            PgType.OID,
+                            type -> type.findArrayType().map(PgType::getOid).orElse(0)),
+            _ -> Arrays.stream(PgType.values()));
+
+    private static final View<User> USERS = new View<>(
+            "users",
+            new RowType<User>()
+                    .withColumn("user_id", PgType.OID, user -> getUserOid(user.name()))
+                    .withColumn("user_name", PgType.TEXT, User::name)
+                    .withColumn("is_administrator", PgType.BOOL, User::isAdministrator),
+            scope -> scope.getCoordinator().getCatalog().read().getUsers().stream());
+
+    private static final View<QueryContext> SESSION = new View<>(
+            "session",
+            new RowType<QueryContext>().withColumn("user_name", PgType.TEXT, QueryContext::getUser),
+            scope -> Stream.of(scope.getContext()));
+
+    private static final View<Map.Entry<String, String>> SETTINGS = new View<>(
+            "settings",
+            new RowType<Map.Entry<String, String>>()
+                    .withColumn("setting_name", PgType.TEXT, Map.Entry::getKey)
+                    .withColumn("setting_value", PgType.TEXT, Map.Entry::getValue),
+            scope -> scope.getContext().getSettings().entrySet().stream());
+
+    private static final View<SqlFunction<?>> FUNCTIONS = new View<>(
+            "functions",
+            new RowType<SqlFunction<?>>()
+                    .withColumn(
+                            "function_id",
+                            PgType.OID,
+                            function -> FIRST_FUNCTION_OID
+                                    + List.copyOf(Functions.getFunctions()).indexOf(function))
+                    .withColumn("function_name", PgType.TEXT, SqlFunction::name)
+                    .withColumn("function_parameters", PgType.TEXT, SqlFunction::formatParameters)
+                    .withColumn(
+                            "parameter_names",
+                            PgType.TEXT_ARRAY,
+                            function -> Lists.transform(function.parameters(), Parameter::name))
+                    .withColumn(
+                            "parameter_types",
+                            PgType.OID_ARRAY,
+                            function -> Lists.transform(
+                                    function.parameters(),
+                                    parameter -> parameter.type().getOid())),
+            _ -> Functions.getFunctions().stream());
+
+    static final ImmutableMap<String, View<?>> VIEWS_BY_NAME =
+            Maps.uniqueIndex(List.<View<?>>of(RELATIONS, TYPES, USERS, SESSION, SETTINGS, FUNCTIONS), View::name);
+
+    private record Relation(
+            long oid,
+            String name,
+            String owner,
+            long rowCount,
+            long byteCount,
+            List<ResultColumn> columns,
+            List<String> notNullColumns) {}
+
+    private BaseViews() {}
+
+    private static Relation describeTable(TableDescription table) {
+        TableSchema schema = table.schema();
+        List<String> notNullColumns = schema.columns().stream()
+                .filter(column -> column.notNull() || column.equals(schema.getTimeColumn()))
+                .map(Column::name)
+                .toList();
+        // A table gets its id when its creation commits.
+        long oid = table.id() == 0 ? hashName(table.name()) : FIRST_TABLE_OID + table.id();
+        return new Relation(
+                oid,
+                table.name(),
+                table.owner(),
+                table.storedRowCount(),
+                table.byteCount(),
+                TableColumns.getResultColumns(schema),
+                notNullColumns);
+    }
+
+    private static Relation describeView(View<?> view, long index) {
+        return new Relation(
+                FIRST_VIEW_OID + index,
+                view.name(),
+                User.FIRST_ADMINISTRATOR,
+                0,
+                0,
+                view.rowType().getColumns(),
+                List.of());
+    }
+
+    private static long getUserOid(String name) {
+        return name.equals(User.FIRST_ADMINISTRATOR) ? FIRST_ADMINISTRATOR_OID : hashName(name);
+    }
+
+    private static long hashName(String name) {
+        return FIRST_HASHED_OID
+                + Math.floorMod(Hashing.murmur3_128().hashString(name, UTF_8).asLong(), FIRST_HASHED_OID);
+    }
+}

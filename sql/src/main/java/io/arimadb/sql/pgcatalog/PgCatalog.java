@@ -1,0 +1,91 @@
+package io.arimadb.sql.pgcatalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.io.Resources;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.query.relation.View;
+import io.arimadb.sql.view.Views;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * PostgreSQL's system catalogs and the built-in functions that DuckDB lacks or defines differently. They are DuckDB
+ * views and macros, defined by the SQL resources of this package over {@link BaseViews}.
+ */
+public final class PgCatalog {
+    /** Precedes PostgreSQL's name in the name of each macro. */
+    public static final String PREFIX = "postgres_";
+
+    private static final String FUNCTIONS = readScript("functions.sql");
+    private static final String CATALOG_FUNCTIONS = readScript("catalog_functions.sql");
+    private static final String VIEWS = readScript("pg_catalog.sql") + readScript("information_schema.sql");
+
+    private static final String MACRO_PATTERN = "CREATE MACRO " + PREFIX + "(\\w+)";
+    private static final ImmutableSet<String> FUNCTION_NAMES = findNames(FUNCTIONS, MACRO_PATTERN);
+    private static final ImmutableSet<String> CATALOG_FUNCTION_NAMES = findNames(CATALOG_FUNCTIONS, MACRO_PATTERN);
+    private static final ImmutableSet<String> VIEW_NAMES = findNames(VIEWS, "CREATE (?:VIEW|TABLE) \"([\\w.]+)\"");
+
+    private PgCatalog() {}
+
+    public static String getSetupScript() {
+        return FUNCTIONS + VIEWS + CATALOG_FUNCTIONS;
+    }
+
+    public static boolean isSystemSchema(String schema) {
+        return schema.equals("pg_catalog") || schema.equals("information_schema");
+    }
+
+    public static boolean hasFunction(String name) {
+        return FUNCTION_NAMES.contains(name) || readsCatalog(name);
+    }
+
+    /** Returns whether the macro of {@code functionName} may expand to a subquery. */
+    public static boolean readsCatalog(String functionName) {
+        return CATALOG_FUNCTION_NAMES.contains(functionName);
+    }
+
+    /** Returns DuckDB's name for a catalog relation; {@code schema} is empty if the reference has none. */
+    public static Optional<String> findView(String schema, String name) {
+        return Optional.of((schema.isEmpty() ? "pg_catalog" : schema) + "." + name)
+                .filter(VIEW_NAMES::contains);
+    }
+
+    /** Throws if a system view would hide a table called {@code name}. */
+    public static void checkTableName(String name) {
+        if (findView("", name).isPresent() || Views.findView(name).isPresent()) {
+            throw new ArimadbException(
+                    ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists as a system view".formatted(name));
+        }
+    }
+
+    public static View<?> getBaseView(String name) {
+        return requireNonNull(BaseViews.VIEWS_BY_NAME.get(name), name);
+    }
+
+    public static ScanSource describeBaseView(String name) {
+        return ScanSource.createEmpty(getBaseView(name).rowType().getColumns());
+    }
+
+    private static ImmutableSet<String> findNames(String script, String pattern) {
+        return Pattern.compile(pattern)
+                .matcher(script)
+                .results()
+                .map(match -> match.group(1))
+                .collect(ImmutableSet.toImmutableSet());
+    }
+
+    private static String readScript(String name) {
+        try {
+            return Resources.toString(Resources.getResource(PgCatalog.class, name), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

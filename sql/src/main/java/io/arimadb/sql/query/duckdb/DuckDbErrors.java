@@ -1,0 +1,100 @@
+package io.arimadb.sql.query.duckdb;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Translates DuckDB's error messages to SQLSTATEs, and to PostgreSQL's wording for the common ones. */
+final class DuckDbErrors {
+    /** The first rule whose pattern matches at the start of the message applies. */
+    private static final ImmutableList<Rule> RULES = ImmutableList.of(
+            new Rule("INTERRUPT", ErrorCode.QUERY_CANCELED, "canceling statement due to user request"),
+            new Rule(
+                    "Out of Memory",
+                    ErrorCode.OUT_OF_MEMORY,
+                    "the query exceeds the coordinator's query memory limit of " + Database.MEMORY_LIMIT_MIB
+                            + " MiB; restrict its time range or add a LIMIT"),
+            new Rule(
+                    "Binder Error: Referenced column \"?(.*?)\"? (?:was )?not found",
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "column \"$1\" does not exist"),
+            new Rule(
+                    "Binder Error: .* \"(.*)\" does not have a column named \"(.*)\"",
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "column $1.$2 does not exist"),
+            new Rule(
+                    "Binder Error: Referenced table \"(.*)\" not found",
+                    ErrorCode.UNDEFINED_TABLE,
+                    "missing FROM-clause entry for table \"$1\""),
+            new Rule(
+                    "Binder Error: Ambiguous reference to column name \"(.*?)\"",
+                    ErrorCode.AMBIGUOUS_COLUMN,
+                    "column reference \"$1\" is ambiguous"),
+            new Rule(
+                    "Binder Error: (.*(?:must appear in the GROUP BY|cannot contain aggregates|cannot be nested).*)",
+                    ErrorCode.GROUPING_ERROR,
+                    "$1"),
+            new Rule(
+                    "Binder Error: No function matches .*? '(.*)'",
+                    ErrorCode.UNDEFINED_FUNCTION,
+                    "function or operator $1 does not exist"),
+            new Rule(
+                    "Binder Error: Macro \"?postgres_(\\w+)",
+                    ErrorCode.UNDEFINED_FUNCTION,
+                    "function $1 is not supported with these arguments"),
+            new Rule("Binder Error: (Cannot compare.*)", ErrorCode.UNDEFINED_FUNCTION, "$1"),
+            new Rule("(?:Binder|Mismatch Type) Error: (Cannot (?:mix|deduce).*)", ErrorCode.DATATYPE_MISMATCH, "$1"),
+            new Rule("(?:Binder|Parser|Syntax|Catalog) Error: (.*)", ErrorCode.SYNTAX_ERROR, "$1"),
+            new Rule("Invalid Input Error: Division by zero", ErrorCode.DIVISION_BY_ZERO, "division by zero"),
+            new Rule(
+                    "Invalid Input Error: More than one row",
+                    ErrorCode.CARDINALITY_VIOLATION,
+                    "more than one row returned by a subquery used as an expression"),
+            new Rule("Conversion Error: (.*field value out of range.*)", ErrorCode.DATETIME_FIELD_OVERFLOW, "$1"),
+            new Rule("Conversion Error: (invalid (?:date|time).*)", ErrorCode.INVALID_DATETIME_FORMAT, "$1"),
+            new Rule("Conversion Error: (.*out of range.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
+            new Rule("Conversion Error: (.*)", ErrorCode.INVALID_TEXT_REPRESENTATION, "$1"),
+            new Rule("Out of Range Error: (.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
+            new Rule("Invalid Input Error: (relation .* does not exist)", ErrorCode.UNDEFINED_TABLE, "$1"),
+            new Rule("Invalid Input Error: (unrecognized configuration.*)", ErrorCode.UNDEFINED_OBJECT, "$1"),
+            new Rule("Invalid Input Error: (.* exceeds the limit of .*)", ErrorCode.LIMIT_EXCEEDED, "$1"),
+            new Rule("Invalid (?:Input|type) Error: (.*)", ErrorCode.INVALID_PARAMETER_VALUE, "$1"),
+            new Rule("Permission Error: (.*)", ErrorCode.INSUFFICIENT_PRIVILEGE, "$1"),
+            new Rule("Not implemented Error: (.*)", ErrorCode.FEATURE_NOT_SUPPORTED, "not supported: $1"));
+
+    private record Rule(Pattern pattern, ErrorCode code, String replacement) {
+        Rule(String pattern, ErrorCode code, String replacement) {
+            this(Pattern.compile(pattern, Pattern.CASE_INSENSITIVE), code, replacement);
+        }
+    }
+
+    private DuckDbErrors() {}
+
+    /** Throws the error whose message is at {@code messagePointer}, unless that is 0. */
+    static void checkMessage(long messagePointer) {
+        if (messagePointer == 0) {
+            return;
+        }
+        String message = Ascii.truncate(NativeFunction.readString(messagePointer), 1000, "...");
+        for (Rule rule : RULES) {
+            Matcher matcher = rule.pattern().matcher(message);
+            if (matcher.lookingAt()) {
+                StringBuilder translation = new StringBuilder();
+                matcher.appendReplacement(translation, rule.replacement());
+                throw new ArimadbException(rule.code(), translation.toString());
+            }
+        }
+        throw new ArimadbException(
+                ErrorCode.INTERNAL_ERROR, message.lines().findFirst().orElse(message));
+    }
+
+    /** Throws unless {@code state} is {@code DuckDBSuccess}. */
+    static void checkState(long state, String action) {
+        if ((int) state != 0) {
+            throw new ArimadbException(ErrorCode.INTERNAL_ERROR, "the query engine failed to " + action);
+        }
+    }
+}

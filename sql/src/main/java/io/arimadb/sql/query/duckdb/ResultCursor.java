@@ -1,0 +1,59 @@
+package io.arimadb.sql.query.duckdb;
+
+import io.arimadb.sql.query.RowCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a streaming result one chunk at a time. */
+final class ResultCursor implements RowCursor {
+    private final DatabaseConnection connection;
+    private final List<VectorType> types;
+    private final List<List<@Nullable Object>> columns = new ArrayList<>();
+    private int rowCount;
+    private int rowIndex;
+    private boolean isExhausted;
+
+    ResultCursor(DatabaseConnection connection, List<VectorType> types) {
+        this.connection = connection;
+        this.types = types;
+    }
+
+    @Override
+    public boolean next() {
+        rowIndex++;
+        while (rowIndex >= rowCount && !isExhausted) {
+            readChunk();
+        }
+        return !isExhausted;
+    }
+
+    private void readChunk() {
+        columns.clear();
+        long chunk = connection.fetchChunk();
+        if (chunk == 0) {
+            isExhausted = true;
+            return;
+        }
+        try {
+            rowIndex = 0;
+            rowCount = (int) NativeFunction.DATA_CHUNK_GET_SIZE.call(chunk);
+            for (VectorType type : types) {
+                columns.add(VectorReader.readVector(
+                        NativeFunction.DATA_CHUNK_GET_VECTOR.call(chunk, columns.size()), type, rowCount));
+            }
+        } finally {
+            NativeFunction.DESTROY_DATA_CHUNK.release(chunk);
+        }
+    }
+
+    @Override
+    public @Nullable Object getValue(int columnIndex) {
+        return columns.get(columnIndex).get(rowIndex);
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+}

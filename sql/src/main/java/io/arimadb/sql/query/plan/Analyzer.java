@@ -1,0 +1,198 @@
+package io.arimadb.sql.query.plan;
+
+import com.google.common.collect.ImmutableSet;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.function.Functions;
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.View;
+import io.arimadb.sql.query.syntax.ColumnNames;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.view.Views;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Resolves every table reference of a query to a {@link Source}, a catalog view or a common table expression. Any
+ * other kind of reference or statement is refused, so a query cannot reach DuckDB's own tables and table functions.
+ */
+final class Analyzer {
+    /** Keeps the name of a common table expression from ever resolving to an object of DuckDB. */
+    private static final String COMMON_TABLE_SUFFIX = ":cte";
+
+    private static final ImmutableSet<String> BUILT_IN_TABLE_FUNCTIONS = ImmutableSet.of("generate_series", "unnest");
+
+    private final Compiler compiler;
+    /** The analyzed common table expressions in scope, outermost first. */
+    private final List<Node> commonTables;
+    /** Their names, and those of the enclosing recursive ones. */
+    private final Set<String> commonTableNames;
+
+    private Analyzer(Compiler compiler, List<Node> commonTables, Set<String> commonTableNames) {
+        this.compiler = compiler;
+        this.commonTables = new ArrayList<>(commonTables);
+        this.commonTableNames = new HashSet<>(commonTableNames);
+    }
+
+    /** Resolves {@code query} in place. */
+    static void resolveQuery(Node query, Compiler compiler) {
+        new Analyzer(compiler, List.of(), Set.of()).analyzeQuery(query);
+    }
+
+    private void analyzeQuery(Node query) {
+        for (Node commonTable : query.getNode("cte_map").getNodes("map")) {
+            analyzeTree(commonTable);
+            commonTableNames.add(commonTable.getText("key"));
+            commonTables.add(commonTable.setField("key", commonTable.getText("key") + COMMON_TABLE_SUFFIX));
+        }
+        switch (query.getText("type")) {
+            case "SELECT_NODE" -> analyzeSelect(query);
+            case "SET_OPERATION_NODE" -> query.getChildren("cte_map").forEach(this::analyzeTree);
+            case "RECURSIVE_CTE_NODE" -> {
+                commonTableNames.add(query.getText("cte_name"));
+                query.setField("cte_name", query.getText("cte_name") + COMMON_TABLE_SUFFIX);
+                query.getChildren("cte_map").forEach(this::analyzeTree);
+            }
+            default -> throw createUnsupportedError("a data-modifying statement in a query");
+        }
+    }
+
+    private void analyzeTree(Node node) {
+        if (node.isQuery()) {
+            new Analyzer(compiler, commonTables, commonTableNames).analyzeQuery(node);
+            return;
+        }
+        if (findFunction(node).isPresent()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "%1$s cannot be part of an expression; write SELECT * FROM %1$s(...)"
+                            .formatted(node.getFunctionName()));
+        }
+        List<String> names = node.getTexts("column_names");
+        if (names.size() == 3 && (names.getFirst().equals("public") || PgCatalog.isSystemSchema(names.getFirst()))) {
+            node.setField("column_names", names.subList(1, 3));
+        }
+        node.getChildren().forEach(this::analyzeTree);
+    }
+
+    private void analyzeSelect(Node select) {
+        moveFunctionToFromClause(select);
+        ColumnNames.assignAliases(select);
+        select.getChildren("cte_map", "from_table").forEach(this::analyzeTree);
+        resolveTable(select.getNode("from_table"), select);
+    }
+
+    /** Rewrites {@code SELECT f(...)} to {@code SELECT * FROM f(...)}. */
+    private static void moveFunctionToFromClause(Node select) {
+        List<Node> columns = select.getNodes("select_list");
+        if (columns.size() == 1
+                && select.getNode("from_table").hasType("EMPTY")
+                && !select.hasValue("where_clause")
+                && findFunction(columns.getFirst()).isPresent()) {
+            Node call = columns.getFirst();
+            select.setField(
+                    "from_table",
+                    Node.create()
+                            .setField("type", "TABLE_FUNCTION")
+                            .setField("alias", call.getText("alias"))
+                            .setField("function", call));
+            select.setField("select_list", List.of(Nodes.createStar()));
+        }
+    }
+
+    private void resolveTable(Node table, Node select) {
+        if (table.hasValue("sample") || select.hasValue("sample")) {
+            throw createUnsupportedError("TABLESAMPLE");
+        }
+        switch (table.getText("type")) {
+            case "EMPTY", "SUBQUERY" -> analyzeTree(table);
+            case "EXPRESSION_LIST" -> resolveValues(table);
+            case "JOIN" -> {
+                resolveTable(table.getNode("left"), select);
+                resolveTable(table.getNode("right"), select);
+                table.getChildren("left", "right").forEach(this::analyzeTree);
+            }
+            case "BASE_TABLE" -> resolveName(table, select);
+            case "TABLE_FUNCTION" -> resolveFunction(table);
+            default -> throw createUnsupportedError("this kind of FROM item");
+        }
+    }
+
+    private void resolveValues(Node values) {
+        analyzeTree(values);
+        values.replaceWith(Nodes.createValuesSubquery(values));
+    }
+
+    private void resolveName(Node table, Node select) {
+        String name = table.getText("table_name");
+        String schema = table.getText("schema_name");
+        setDefaultAlias(table, name);
+        Optional<String> catalogView = PgCatalog.findView(schema, name);
+        Optional<View<?>> view = Views.findView(name);
+        if (table.hasValue("catalog_name")) {
+            throw createUnsupportedError("a database name in a table reference");
+        } else if (schema.isEmpty() && commonTableNames.contains(name)) {
+            Nodes.renameTable(table, name + COMMON_TABLE_SUFFIX);
+        } else if (catalogView.isPresent()) {
+            Nodes.renameTable(table, catalogView.get());
+        } else if (!schema.isEmpty() && !schema.equals("public")) {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_TABLE, "relation \"%s.%s\" does not exist".formatted(schema, name));
+        } else {
+            SelectBlock block = new SelectBlock(select, table, compiler, commonTables);
+            compiler.replaceTable(
+                    table,
+                    view.isPresent()
+                            ? ViewSource.create(view.get(), block)
+                            : TablePushdown.createSource(
+                                    compiler.getScope().getTables().getTable(name), block));
+        }
+    }
+
+    private void resolveFunction(Node table) {
+        Node call = table.getNode("function");
+        String name = call.getFunctionName();
+        boolean hasOrdinality = table.getText("with_ordinality").equals("WITH_ORDINALITY");
+        call.getChildren().forEach(this::analyzeTree);
+        setDefaultAlias(table, name);
+        Optional<SqlFunction<?>> function = findFunction(call);
+        if (function.isPresent()) {
+            if (hasOrdinality) {
+                throw createUnsupportedError("WITH ORDINALITY on " + name);
+            }
+            compiler.replaceTable(table, FunctionSource.create(function.get(), call, compiler, commonTables));
+        } else if (BUILT_IN_TABLE_FUNCTIONS.contains(name) || PgCatalog.hasFunction(name + "_rows")) {
+            Nodes.renameFunction(
+                    call,
+                    PgCatalog.hasFunction(name + "_rows") && !hasOrdinality ? PgCatalog.PREFIX + name + "_rows" : name);
+            if (BUILT_IN_TABLE_FUNCTIONS.contains(name) && !table.hasValue("column_name_alias")) {
+                table.setField("column_name_alias", List.of(table.getText("alias")));
+            }
+        } else {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_FUNCTION,
+                    "function %s does not exist or is not supported in FROM".formatted(name));
+        }
+    }
+
+    private static Optional<SqlFunction<?>> findFunction(Node node) {
+        String schema = node.getText("schema");
+        String prefix = schema.isEmpty() || schema.equals("public") ? "" : schema + ".";
+        return node.hasClass("FUNCTION") ? Functions.findFunction(prefix + node.getFunctionName()) : Optional.empty();
+    }
+
+    private static void setDefaultAlias(Node table, String alias) {
+        if (!table.hasValue("alias")) {
+            table.setField("alias", alias);
+        }
+    }
+
+    private static ArimadbException createUnsupportedError(String feature) {
+        return new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+    }
+}

@@ -1,0 +1,69 @@
+package io.arimadb.sql.query.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Database;
+import io.arimadb.sql.query.duckdb.DuckDbValues;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.query.syntax.ExpressionRewriter;
+import io.arimadb.sql.type.DateTimes;
+import io.arimadb.sql.type.PgType;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one execution of a statement. It opens each source at most once, so side effects happen once. */
+final class Execution {
+    private final Database database;
+    private final StatementScope scope;
+    private final Map<String, Source> sources;
+    private final List<Value> parameters;
+    private final Map<String, ScanSource> openSources = new HashMap<>();
+
+    Execution(Database database, StatementScope scope, Map<String, Source> sources, List<Value> parameters) {
+        this.database = database;
+        this.scope = scope;
+        this.sources = sources;
+        this.parameters = parameters;
+    }
+
+    StatementScope getScope() {
+        return scope;
+    }
+
+    ZoneId getTimeZone() {
+        return scope.getContext().getTimeZone();
+    }
+
+    Value getParameter(int number) {
+        return parameters.get(number - 1);
+    }
+
+    /** Opens the sources in the order of their registration, in which arguments precede the calls that use them. */
+    void openSources() {
+        sources.forEach((name, source) -> openSources.put(name, source.open(this)));
+    }
+
+    RowCursor executeSelect(CompiledSelect select) {
+        return database.executeQuery(select.sql(), this::formatParameter, this::getScanSource, getTimeZone());
+    }
+
+    private ScanSource getScanSource(String name) {
+        return sources.containsKey(name)
+                ? requireNonNull(openSources.get(name))
+                : PgCatalog.getBaseView(name).toScanSource(scope, Map.of());
+    }
+
+    private @Nullable String formatParameter(String name) {
+        Value value = name.equals(ExpressionRewriter.START_TIME_PARAMETER)
+                ? new Value(PgType.TIMESTAMPTZ, DateTimes.toInstant(DateTimes.toEpochMicros(scope.getStartTime())))
+                : getParameter(Integer.parseInt(name.substring(ExpressionRewriter.PARAMETER_PREFIX.length())));
+        Object object = value.object();
+        return object == null ? null : DuckDbValues.formatValue(object, value.type());
+    }
+}

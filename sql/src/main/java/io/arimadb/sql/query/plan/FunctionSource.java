@@ -1,0 +1,125 @@
+package io.arimadb.sql.query.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.query.syntax.Node;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A call of a {@link SqlFunction}. */
+record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parameter, Constant> arguments)
+        implements Source {
+    static <T> Source create(SqlFunction<T> function, Node call, Compiler compiler, List<Node> commonTables) {
+        Map<Parameter, Node> expressions = matchArguments(function, call.getNodes("arguments"));
+        Map<Parameter, Constant> arguments = new LinkedHashMap<>();
+        expressions.forEach((parameter, expression) -> {
+            try {
+                arguments.put(parameter, compiler.compileConstant(expression, parameter.type(), commonTables));
+            } catch (ArimadbException e) {
+                throw e.getCode() != ErrorCode.UNDEFINED_COLUMN && e.getCode() != ErrorCode.UNDEFINED_TABLE
+                        ? e
+                        : new ArimadbException(
+                                e.getCode(),
+                                "%s; argument %s of %s must be a constant, a parameter or an uncorrelated subquery"
+                                        .formatted(e.getMessage(), parameter.name(), function.name()),
+                                e);
+            }
+        });
+        RowType<T> rowType = function.rowType();
+        Parameter first = function.parameters().getFirst();
+        if (function.rowTypeResolver() != null) {
+            StatementScope scope = compiler.getScope();
+            Object value = compiler.evaluateEarly(
+                            requireNonNull(expressions.get(first)), requireNonNull(arguments.get(first)))
+                    .map(argument ->
+                            argument.castTo(first.type(), scope.getContext().getTimeZone()))
+                    .orElse(null);
+            rowType = value == null
+                    ? rowType
+                    : function.rowTypeResolver().apply(new FunctionCall(scope, Map.of(first.name(), value)));
+        }
+        return new FunctionSource<>(function, rowType, arguments);
+    }
+
+    private static Map<Parameter, Node> matchArguments(SqlFunction<?> function, List<Node> arguments) {
+        Map<Parameter, Node> expressions = new LinkedHashMap<>();
+        boolean hasNamedArgument = false;
+        for (Node argument : arguments) {
+            String name = argument.getText("name");
+            if (name.isEmpty() && hasNamedArgument) {
+                throw new ArimadbException(ErrorCode.SYNTAX_ERROR, "positional argument cannot follow named argument");
+            }
+            hasNamedArgument = !name.isEmpty();
+            Parameter parameter = hasNamedArgument
+                    ? function.parameters().stream()
+                            .filter(candidate -> candidate.name().equals(name))
+                            .findFirst()
+                            .orElseThrow(() -> createSignatureError(function, "unknown argument " + name))
+                    : function.parameters().stream()
+                            .skip(expressions.size())
+                            .findFirst()
+                            .orElseThrow(() -> createSignatureError(function, "too many arguments"));
+            if (expressions.put(parameter, argument.getNode("expression")) != null) {
+                throw createSignatureError(function, "repeated argument " + name);
+            }
+        }
+        for (Parameter parameter : function.parameters()) {
+            if (parameter.isRequired() && !expressions.containsKey(parameter)) {
+                throw createSignatureError(function, "missing argument " + parameter.name());
+            }
+        }
+        return expressions;
+    }
+
+    private static ArimadbException createSignatureError(SqlFunction<?> function, String problem) {
+        return new ArimadbException(
+                ErrorCode.UNDEFINED_FUNCTION,
+                "%s in the call of %s(%s)".formatted(problem, function.name(), function.formatParameters()));
+    }
+
+    @Override
+    public List<ResultColumn> getColumns() {
+        return rowType.getColumns();
+    }
+
+    @Override
+    public ScanSource open(Execution execution) {
+        Map<String, Object> values = new HashMap<>();
+        arguments.forEach((parameter, argument) -> {
+            Object value = castArgument(parameter, argument.evaluate(execution), execution.getTimeZone());
+            if (value != null) {
+                values.put(parameter.name(), value);
+            } else if (parameter.isRequired()) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "argument %s of %s must not be NULL".formatted(parameter.name(), function.name()));
+            }
+        });
+        List<T> rows = function.body().apply(new FunctionCall(execution.getScope(), values));
+        return rowType.toScanSource(rows.size(), rows::stream);
+    }
+
+    private @Nullable Object castArgument(Parameter parameter, Value value, ZoneId timeZone) {
+        try {
+            return value.castTo(parameter.type(), timeZone);
+        } catch (ArimadbException e) {
+            throw new ArimadbException(
+                    e.getCode(),
+                    "argument %s of %s: %s".formatted(parameter.name(), function.name(), e.getMessage()),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.arimadb.sql.query.plan;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Database;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.NumericTypeProbe;
+import io.arimadb.sql.query.syntax.SqlParser;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled statement. It is immutable, and independent of the session that compiled it. */
+public final class QueryPlan {
+    private final CompiledSelect select;
+    private final ImmutableMap<String, Source> sources;
+    private final List<PgType> parameterTypes;
+
+    /** Compiles {@code sql} without side effects. */
+    public QueryPlan(String sql, List<PgType> declaredTypes, Database database, StatementScope scope) {
+        Node query = new SqlParser(database).parseQuery(sql);
+        Compiler compiler = new Compiler(database, scope, query, declaredTypes);
+        Analyzer.resolveQuery(query, compiler);
+        CompiledSelect compiled = compiler.compileSelect(query);
+        List<ResultColumn> columns = NumericTypeProbe.createProbe(query)
+                .flatMap(probe -> Compiler.tryCompile(() -> compiler.compileSelect(probe)))
+                .map(probe -> Streams.zip(compiled.columns().stream(), probe.columns().stream(), QueryPlan::correctType)
+                        .toList())
+                .orElse(compiled.columns());
+        select = new CompiledSelect(compiled.sql(), columns);
+        sources = compiler.getSources();
+        parameterTypes = compiler.getParameterTypes();
+    }
+
+    private static ResultColumn correctType(ResultColumn column, ResultColumn probed) {
+        return column.type() == PgType.FLOAT8 && probed.type() == PgType.NUMERIC
+                ? new ResultColumn(column.name(), PgType.NUMERIC)
+                : column;
+    }
+
+    public List<ResultColumn> getColumns() {
+        return select.columns();
+    }
+
+    public List<PgType> getParameterTypes() {
+        return parameterTypes;
+    }
+
+    public boolean readsTables() {
+        return getTableSources().findAny().isPresent();
+    }
+
+    /** Returns whether the plan stays valid whatever tables and fits exist. */
+    public boolean isPermanent() {
+        return !readsTables()
+                && sources.values().stream()
+                        .noneMatch(source -> source instanceof FunctionSource<?> call
+                                && call.function().rowTypeResolver() != null);
+    }
+
+    /** Returns whether each table still has the schema that the plan was compiled for. */
+    public boolean isCurrent(StatementScope scope) {
+        return getTableSources()
+                .allMatch(table ->
+                        scope.getTables().getTable(table.tableName()).schema().equals(table.schema()));
+    }
+
+    /** Runs the statement's functions and starts its query. {@code scope} must outlive the cursor. */
+    public RowCursor execute(List<@Nullable Object> parameters, Database database, StatementScope scope) {
+        List<Value> values = IntStream.range(0, parameterTypes.size())
+                .mapToObj(index -> new Value(parameterTypes.get(index), parameters.get(index)))
+                .toList();
+        Execution execution = new Execution(database, scope, sources, values);
+        execution.openSources();
+        return execution.executeSelect(select);
+    }
+
+    private Stream<TableSource> getTableSources() {
+        return sources.values().stream()
+                .map(source -> source instanceof AggregateSource aggregate ? aggregate.input() : source)
+                .filter(TableSource.class::isInstance)
+                .map(TableSource.class::cast);
+    }
+}

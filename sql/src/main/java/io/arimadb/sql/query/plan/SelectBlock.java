@@ -1,0 +1,121 @@
+package io.arimadb.sql.query.plan;
+
+import com.google.common.collect.ImmutableMap;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.plan.Comparison.Operator;
+import io.arimadb.sql.query.syntax.BuiltInFunctions;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A SELECT as one table in its FROM clause sees it. */
+record SelectBlock(Node select, Node table, Compiler compiler, List<Node> commonTables) {
+    /** Returns whether the table is the whole FROM clause and no WHERE condition remains. */
+    boolean isUnfiltered() {
+        return isSingleTable() && !select.hasValue("where_clause");
+    }
+
+    boolean isSingleTable() {
+        return !select.getNode("from_table").hasType("JOIN");
+    }
+
+    boolean isGrouped() {
+        return select.hasValue("group_sets")
+                || select.hasValue("having")
+                || !select.getText("aggregate_handling").equals("STANDARD_HANDLING");
+    }
+
+    /** Returns whether {@code expression} is a reference to the table's column {@code columnName}. */
+    boolean isColumn(Node expression, String columnName) {
+        List<String> names = expression.getTexts("column_names");
+        return !table.hasValue("column_name_alias")
+                && (names.equals(List.of(columnName)) || names.equals(List.of(table.getText("alias"), columnName)));
+    }
+
+    /** Returns the matching nodes of the select list. */
+    List<Node> findInSelectList(Predicate<Node> predicate) {
+        return select.getNodes("select_list").stream()
+                .flatMap(column -> column.findAll(predicate).stream())
+                .toList();
+    }
+
+    /**
+     * Returns the WHERE conditions that compare {@code column} with a constant. They are removed from a single-table
+     * query. In a join they stay, to reject the rows that an outer join pads with NULLs.
+     */
+    KeyCondition extractCondition(ResultColumn column) {
+        List<Comparison> comparisons = new ArrayList<>();
+        List<Node> remaining = new ArrayList<>();
+        for (Node conjunct : select.findNode("where_clause").stream()
+                .flatMap(SelectBlock::getConjuncts)
+                .toList()) {
+            List<Comparison> found = findComparisons(conjunct, column);
+            comparisons.addAll(found);
+            if (found.isEmpty() || !isSingleTable()) {
+                remaining.add(conjunct);
+            }
+        }
+        if (remaining.size() > 1) {
+            select.getNode("where_clause").setField("children", remaining);
+        } else {
+            select.setField("where_clause", remaining.isEmpty() ? null : remaining.getFirst());
+        }
+        return new KeyCondition(column.type(), comparisons);
+    }
+
+    /** Compiles {@code expression} if it has the same value for all rows of the statement. */
+    Optional<Constant> findConstant(Node expression, PgType expectedType) {
+        // A condition in a join is evaluated twice, and a subquery could give two different values.
+        if (dependsOnRow(expression) || (!isSingleTable() && expression.containsMatch(Node::isQuery))) {
+            return Optional.empty();
+        }
+        // A correlated subquery fails to compile on its own.
+        return Compiler.tryCompile(() -> compiler.compileConstant(expression, expectedType, commonTables));
+    }
+
+    private static boolean dependsOnRow(Node expression) {
+        return BuiltInFunctions.isVolatile(expression)
+                || BuiltInFunctions.isAggregate(expression)
+                || BuiltInFunctions.isSetReturning(expression)
+                || expression.hasClass("WINDOW")
+                || (!expression.isQuery() && expression.getChildren().stream().anyMatch(SelectBlock::dependsOnRow));
+    }
+
+    private static Stream<Node> getConjuncts(Node condition) {
+        return condition.hasType("CONJUNCTION_AND")
+                ? condition.getNodes("children").stream().flatMap(SelectBlock::getConjuncts)
+                : Stream.of(condition);
+    }
+
+    /** Returns comparisons that are together equivalent to {@code condition}, or none. */
+    private List<Comparison> findComparisons(Node condition, ResultColumn column) {
+        Map<Operator, Node> operands = findOperands(condition, column.name());
+        List<Comparison> comparisons = new ArrayList<>();
+        operands.forEach((operator, operand) -> findConstant(operand, column.type())
+                .ifPresent(constant -> comparisons.add(new Comparison(operator, constant))));
+        return comparisons.size() == operands.size() ? comparisons : List.of();
+    }
+
+    private Map<Operator, Node> findOperands(Node condition, String columnName) {
+        if (condition.hasType("COMPARE_BETWEEN") && isColumn(condition.getNode("input"), columnName)) {
+            return ImmutableMap.of(
+                    Operator.GREATER_OR_EQUAL,
+                    condition.getNode("lower"),
+                    Operator.LESS_OR_EQUAL,
+                    condition.getNode("upper"));
+        }
+        Optional<Operator> operator = Operator.findOperator(condition);
+        if (operator.isPresent() && isColumn(condition.getNode("left"), columnName)) {
+            return ImmutableMap.of(operator.get(), condition.getNode("right"));
+        }
+        if (operator.isPresent() && isColumn(condition.getNode("right"), columnName)) {
+            return ImmutableMap.of(operator.get().swapOperands(), condition.getNode("left"));
+        }
+        return ImmutableMap.of();
+    }
+}

@@ -1,0 +1,13 @@
+package io.arimadb.sql.query.plan;
+
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import java.util.List;
+
+/** A table, view or function call in a query, with the work that was pushed down to it. */
+interface Source {
+    List<ResultColumn> getColumns();
+
+    /** Evaluates the arguments, performs the side effects, and returns the rows. Called once per execution. */
+    ScanSource open(Execution execution);
+}

@@ -1,0 +1,53 @@
+package io.arimadb.sql.query.plan;
+
+import com.google.common.math.LongMath;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.ScanRequest.RowOrder;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.duckdb.Scan;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TableSchema;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A scan of a table.
+ *
+ * @param limitTerms the LIMIT and OFFSET whose sum bounds the rows needed; empty if all rows are
+ */
+record TableSource(
+        String tableName, TableSchema schema, KeyCondition condition, RowOrder order, List<Constant> limitTerms)
+        implements Source {
+    @Override
+    public List<ResultColumn> getColumns() {
+        return TableColumns.getResultColumns(schema);
+    }
+
+    @Override
+    public ScanSource open(Execution execution) {
+        ReadView tables = execution.getScope().getTables();
+        Optional<KeyRange> range = condition.evaluate(execution);
+        long limit = limitTerms.stream()
+                .mapToLong(term -> evaluateLimitTerm(term, execution))
+                .reduce(LongMath::saturatedAdd)
+                .orElse(ScanRequest.NO_LIMIT);
+        if (range.isEmpty() || limit == 0) {
+            return ScanSource.createEmpty(getColumns());
+        }
+        return new ScanSource(
+                getColumns(),
+                Math.min(limit, tables.getTable(tableName).storedRowCount()),
+                columnIndexes -> Scan.ofBatches(
+                        tables.scanRows(new ScanRequest(tableName, columnIndexes, range.get(), order, limit))));
+    }
+
+    private static long evaluateLimitTerm(Constant term, Execution execution) {
+        return term.evaluate(execution).castTo(PgType.INT8, execution.getTimeZone()) instanceof Long count && count >= 0
+                ? count
+                : ScanRequest.NO_LIMIT;
+    }
+}

@@ -1,0 +1,53 @@
+package io.arimadb.sql.query.relation;
+
+import com.google.common.base.Ascii;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.type.TextValues;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * One call of a {@link SqlFunction}.
+ *
+ * @param arguments the non-null arguments by parameter name, each cast to its parameter's type
+ */
+public record FunctionCall(StatementScope scope, Map<String, Object> arguments) {
+    /** Returns the argument of a required parameter. */
+    public <T> T getArgument(String name, Class<T> type) {
+        return findArgument(name, type).orElseThrow();
+    }
+
+    public <T> Optional<T> findArgument(String name, Class<T> type) {
+        return Optional.ofNullable(arguments.get(name)).map(type::cast);
+    }
+
+    /** Returns an array argument, whose elements must not be NULL. */
+    public <T> Optional<List<T>> findArray(String name, Class<T> elementType) {
+        if (!(arguments.get(name) instanceof List<?> elements)) {
+            return Optional.empty();
+        }
+        if (elements.stream().anyMatch(Objects::isNull)) {
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, name + " must not contain NULL");
+        }
+        return Optional.of(elements.stream().map(elementType::cast).toList());
+    }
+
+    /** Returns the constant that a text argument names, ignoring case. */
+    public <E extends Enum<E>> Optional<E> findEnum(String name, Class<E> type) {
+        List<E> constants = List.of(type.getEnumConstants());
+        return findArgument(name, String.class)
+                .map(text -> constants.stream()
+                        .filter(constant -> Ascii.equalsIgnoreCase(constant.name(), text))
+                        .findFirst()
+                        .orElseThrow(() -> new ArimadbException(
+                                ErrorCode.INVALID_PARAMETER_VALUE,
+                                "%s must be one of %s, got %s"
+                                        .formatted(
+                                                name,
+                                                Ascii.toLowerCase(constants.toString()),
+                                                TextValues.quoteForMessage(text)))));
+    }
+}

@@ -1,0 +1,32 @@
+package io.arimadb.sql.query.relation;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set-returning function implemented in Java. Its body runs once per execution of a statement, on the session's
+ * thread and outside DuckDB, so it may block and have side effects.
+ *
+ * @param rowTypeResolver gives a more precise row type when the first argument is known as the statement is prepared
+ */
+public record SqlFunction<T>(
+        String name,
+        List<Parameter> parameters,
+        RowType<T> rowType,
+        Function<FunctionCall, List<T>> body,
+        @Nullable Function<FunctionCall, RowType<T>> rowTypeResolver) {
+    public SqlFunction(
+            String name, List<Parameter> parameters, RowType<T> rowType, Function<FunctionCall, List<T>> body) {
+        this(name, parameters, rowType, body, null);
+    }
+
+    /** Returns the parameter list as PostgreSQL prints it. */
+    public String formatParameters() {
+        return parameters.stream()
+                .map(parameter -> parameter.name() + " " + parameter.type().getSqlName()
+                        + (parameter.isRequired() ? "" : " DEFAULT NULL"))
+                .collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,65 @@
+package io.arimadb.sql.query.relation;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.fit.FitService;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.query.QueryContext;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** What one execution of a statement can read: the cluster, its session, and one snapshot of all tables. */
+public final class StatementScope implements AutoCloseable {
+    private final Coordinator coordinator;
+    private final QueryContext context;
+    private final Instant startTime = Instant.now();
+    private @Nullable ReadView tables;
+
+    public StatementScope(Coordinator coordinator, QueryContext context) {
+        this.coordinator = coordinator;
+        this.context = context;
+    }
+
+    public Coordinator getCoordinator() {
+        return coordinator;
+    }
+
+    public FitService getFits() {
+        return coordinator.getFits();
+    }
+
+    public QueryContext getContext() {
+        return context;
+    }
+
+    public Instant getStartTime() {
+        return startTime;
+    }
+
+    /** Returns the statement's snapshot, which is taken at the first call. */
+    public ReadView getTables() {
+        if (tables == null) {
+            tables = context.getTransaction().openView();
+        }
+        return tables;
+    }
+
+    /** Returns the session's transaction, or throws if it is read-only. */
+    public Transaction getWritableTransaction() {
+        if ("on".equals(context.getSettings().get("transaction_read_only"))) {
+            throw new ArimadbException(
+                    ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot create a table in a read-only transaction");
+        }
+        return context.getTransaction();
+    }
+
+    @Override
+    public void close() {
+        if (tables != null) {
+            tables.close();
+            tables = null;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.arimadb.sql.query.relation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.storage.KeyRange;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A system view.
+ *
+ * @param keyColumns the non-null bigint columns by which {@code reader} can look rows up
+ * @param reader returns the rows that have the given values in some of the key columns
+ */
+public record View<T>(
+        String name,
+        RowType<T> rowType,
+        Set<String> keyColumns,
+        BiFunction<StatementScope, Map<String, Long>, Stream<T>> reader) {
+    private static final int ESTIMATED_ROW_COUNT = 100;
+
+    public View(String name, RowType<T> rowType, Function<StatementScope, Stream<T>> reader) {
+        this(name, rowType, Set.of(), (scope, _) -> reader.apply(scope));
+    }
+
+    /** Returns the rows whose key columns, given by index, lie in {@code ranges}. */
+    public ScanSource toScanSource(StatementScope scope, Map<Integer, KeyRange> ranges) {
+        Map<String, Long> keys = new HashMap<>();
+        ranges.forEach((index, range) -> {
+            if (range.firstKey() == range.lastKey()) {
+                keys.put(rowType.getColumns().get(index).name(), range.firstKey());
+            }
+        });
+        Predicate<T> isInRanges = row -> ranges.entrySet().stream()
+                .allMatch(entry ->
+                        entry.getValue().contains((Long) requireNonNull(rowType.getValue(row, entry.getKey()))));
+        return rowType.toScanSource(
+                ESTIMATED_ROW_COUNT, () -> reader.apply(scope, keys).filter(isInRanges));
+    }
+}

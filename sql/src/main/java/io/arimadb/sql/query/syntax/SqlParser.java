@@ -1,0 +1,55 @@
+package io.arimadb.sql.query.syntax;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.gson.JsonParser;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Database;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** Converts between SQL text and syntax trees with DuckDB's parser. */
+public final class SqlParser {
+    private final Database database;
+
+    public SqlParser(Database database) {
+        this.database = database;
+    }
+
+    /** Parses one query in PostgreSQL's syntax. */
+    public Node parseQuery(String sql) {
+        Node result = new Node(JsonParser.parseString(
+                        callFunction("json_serialize_sql($1::VARCHAR)", TokenRewriter.rewriteStatement(sql)))
+                .getAsJsonObject());
+        if (result.isTrue("error")) {
+            ErrorCode code = result.getText("error_type").equals("parser")
+                    ? ErrorCode.SYNTAX_ERROR
+                    : ErrorCode.FEATURE_NOT_SUPPORTED;
+            throw new ArimadbException(code, result.getText("error_message"));
+        }
+        List<Node> statements = result.getNodes("statements");
+        if (statements.size() != 1) {
+            throw new ArimadbException(ErrorCode.SYNTAX_ERROR, "expected one query, got " + statements.size());
+        }
+        return statements.getFirst().getNode("node");
+    }
+
+    /** Returns the text of {@code query} in DuckDB's syntax. */
+    public String formatQuery(Node query) {
+        Node statements = Node.create()
+                .setField("error", false)
+                .setField("statements", List.of(Node.create().setField("node", query)));
+        return callFunction("json_deserialize_sql($1::VARCHAR::JSON)", statements.toString());
+    }
+
+    private String callFunction(String call, String argument) {
+        try (RowCursor cursor = database.executeQuery(
+                "SELECT " + call, _ -> argument, _ -> ScanSource.createEmpty(List.of()), ZoneOffset.UTC)) {
+            cursor.next();
+            return (String) requireNonNull(cursor.getValue(0));
+        }
+    }
+}

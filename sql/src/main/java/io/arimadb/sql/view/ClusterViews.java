@@ -1,0 +1,85 @@
+package io.arimadb.sql.view;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
+import io.arimadb.coordinator.maintenance.TableReplication;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.query.relation.View;
+import io.arimadb.sql.type.PgType;
+import java.util.stream.Stream;
+
+/** The views that operators read. */
+final class ClusterViews {
+    private static final View<WorkerStatus> WORKERS = new View<>(
+            "arimadb_workers",
+            new RowType<WorkerStatus>()
+                    .withColumn("worker_id", PgType.INT4, WorkerStatus::id)
+                    .withColumn(
+                            "address", PgType.TEXT, worker -> worker.address().toString())
+                    .withColumn("live", PgType.BOOL, WorkerStatus::live)
+                    .withColumn("draining", PgType.BOOL, WorkerStatus::draining)
+                    .withColumn("core_count", PgType.INT4, WorkerStatus::coreCount)
+                    .withColumn(
+                            "segment_count",
+                            PgType.INT4,
+                            worker -> worker.segments().size())
+                    .withColumn("lost_block_count", PgType.INT8, WorkerStatus::lostBlockCount),
+            ClusterViews::listWorkers);
+
+    private static final View<Segment> SEGMENTS = new View<>(
+            "arimadb_segments",
+            new RowType<Segment>()
+                    .withColumn(
+                            "worker_id",
+                            PgType.INT4,
+                            segment -> segment.worker().id())
+                    .withColumn("segment_index", PgType.INT4, Segment::index)
+                    .withColumn(
+                            "address",
+                            PgType.TEXT,
+                            segment -> segment.worker().address().toString())
+                    .withColumn("live", PgType.BOOL, segment -> segment.worker().live())
+                    .withColumn(
+                            "memory_used_bytes",
+                            PgType.INT8,
+                            segment -> segment.usage().getMemoryUsedBytes())
+                    .withColumn(
+                            "memory_budget_bytes",
+                            PgType.INT8,
+                            segment -> segment.usage().getMemoryBudgetBytes())
+                    .withColumn(
+                            "disk_used_bytes",
+                            PgType.INT8,
+                            segment -> segment.usage().getDiskUsedBytes())
+                    .withColumn(
+                            "disk_budget_bytes",
+                            PgType.INT8,
+                            segment -> segment.usage().getDiskBudgetBytes()),
+            scope -> listWorkers(scope)
+                    .flatMap(worker -> Streams.mapWithIndex(
+                            worker.segments().stream(), (usage, index) -> new Segment(worker, (int) index, usage))));
+
+    private static final View<TableReplication> REPLICATION = new View<>(
+            "arimadb_replication",
+            new RowType<TableReplication>()
+                    .withColumn("table_name", PgType.TEXT, TableReplication::tableName)
+                    .withColumn("block_count", PgType.INT4, TableReplication::blockCount)
+                    .withColumn("stored_bytes", PgType.INT8, TableReplication::byteCount)
+                    .withColumn(
+                            "under_replicated_block_count", PgType.INT4, TableReplication::underReplicatedBlockCount)
+                    .withColumn("unavailable_block_count", PgType.INT4, TableReplication::unavailableBlockCount),
+            scope -> scope.getCoordinator().getMaintenance().getReplicationHealth().stream());
+
+    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(WORKERS, SEGMENTS, REPLICATION);
+
+    private record Segment(WorkerStatus worker, int index, SegmentUsage usage) {}
+
+    private ClusterViews() {}
+
+    private static Stream<WorkerStatus> listWorkers(StatementScope scope) {
+        return scope.getCoordinator().getMembership().getWorkers().stream();
+    }
+}

@@ -1,0 +1,71 @@
+-- PostgreSQL's system information functions. A query's call of f becomes a call of postgres_f.
+
+CREATE MACRO postgres_current_user() AS (SELECT user_name FROM arimadb_scan('session'));
+CREATE MACRO postgres_current_database() AS 'arimadb';
+CREATE MACRO postgres_current_schema() AS 'public';
+CREATE MACRO postgres_current_schemas(include_implicit) AS if(include_implicit, ['pg_catalog', 'public'], ['public']);
+CREATE MACRO postgres_current_setting(requested, missing_ok := false) AS coalesce(
+    (SELECT setting_value FROM arimadb_scan('settings') WHERE lower(setting_name) = lower(requested)),
+    CASE WHEN NOT missing_ok THEN error('unrecognized configuration parameter "' || requested || '"') END);
+CREATE MACRO postgres_version() AS 'PostgreSQL ' || postgres_current_setting('server_version') || ' on arimadb';
+CREATE MACRO postgres_pg_encoding_to_char(encoding_id) AS CASE WHEN encoding_id = 6 THEN 'UTF8' ELSE '' END;
+CREATE MACRO postgres_pg_is_in_recovery() AS false;
+CREATE MACRO postgres_pg_get_keywords_rows() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
+
+-- Object identifiers. A cast of a name gives the oid, and a cast of an oid gives the name.
+
+CREATE MACRO parse_identifier(x) AS
+    CASE WHEN prefix(x, '"') THEN replace(x[2:-2], '""', '"') ELSE lower(x) END;
+CREATE MACRO postgres_to_regclass(requested) AS (
+    SELECT min(relation_id)
+    FROM (SELECT relation_id, relation_name FROM arimadb_scan('relations')
+        UNION ALL VALUES (1247::UINTEGER, 'pg_type'), (1255::UINTEGER, 'pg_proc'), (1259::UINTEGER, 'pg_class'),
+            (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension'))
+    WHERE relation_name = parse_identifier(regexp_replace(requested, '^"?(public|pg_catalog)"?\.', '')));
+CREATE MACRO get_relation_id(requested) AS coalesce(
+    TRY_CAST(requested AS UINTEGER),
+    postgres_to_regclass(requested::VARCHAR),
+    error('relation "' || requested || '" does not exist'));
+CREATE MACRO postgres_cast_regclass
+    (requested VARCHAR) AS get_relation_id(requested),
+    (requested) AS (SELECT relation_name FROM arimadb_scan('relations') WHERE relation_id = requested);
+CREATE MACRO postgres_format_type(requested, modifier) AS
+    (SELECT sql_name FROM arimadb_scan('types') WHERE type_id = requested);
+CREATE MACRO postgres_cast_regtype
+    (requested VARCHAR) AS (SELECT type_id FROM arimadb_scan('types') WHERE requested IN (type_name, sql_name)),
+    (requested) AS postgres_format_type(requested, NULL);
+CREATE MACRO postgres_cast_regnamespace
+    (requested VARCHAR) AS (SELECT namespace_id FROM namespaces WHERE namespace_name = requested),
+    (requested) AS (SELECT namespace_name FROM namespaces WHERE namespace_id = requested);
+CREATE MACRO postgres_cast_regproc(requested) AS regexp_replace(requested::VARCHAR, '^pg_catalog\.', '');
+CREATE MACRO postgres_pg_get_userbyid(requested) AS (SELECT min(user_name) FROM arimadb_scan('users') WHERE user_id = requested);
+CREATE MACRO postgres_pg_get_function_arguments(requested) AS
+    (SELECT function_parameters FROM arimadb_scan('functions') WHERE function_id = requested);
+CREATE MACRO postgres_pg_get_function_result(requested) AS 'SETOF record';
+
+-- Sizes count one replica.
+
+CREATE MACRO postgres_pg_relation_size(requested) AS
+    (SELECT relation_bytes FROM arimadb_scan('relations') WHERE relation_id = get_relation_id(requested));
+CREATE MACRO postgres_pg_table_size(requested) AS postgres_pg_relation_size(requested);
+CREATE MACRO postgres_pg_total_relation_size(requested) AS postgres_pg_relation_size(requested);
+
+-- Every relation and type is on the search path.
+
+CREATE MACRO postgres_pg_table_is_visible(object_id) AS true;
+CREATE MACRO postgres_pg_type_is_visible(object_id) AS true;
+CREATE MACRO postgres_pg_function_is_visible(requested) AS
+    (SELECT NOT contains(function_name, '.') FROM arimadb_scan('functions') WHERE function_id = requested);
+
+-- There are no comments, defaults, indexes, constraints, partitions or publications, and views are not defined in SQL.
+
+CREATE MACRO postgres_obj_description(object_id, catalog_name := NULL) AS NULL::VARCHAR;
+CREATE MACRO postgres_shobj_description(object_id, catalog_name) AS NULL::VARCHAR;
+CREATE MACRO postgres_col_description(object_id, column_number) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_expr(tree, object_id, pretty := false) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_indexdef(object_id, column_number := 0, pretty := false) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_constraintdef(object_id, pretty := false) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_viewdef(object_id, pretty := false) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_serial_sequence(table_name, column_name) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_statisticsobjdef_columns(object_id) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_relation_is_publishable(object_id) AS false;

@@ -1,0 +1,29 @@
+-- The views of information_schema that describe schemas, tables and columns.
+
+CREATE VIEW "information_schema.schemata" AS
+    SELECT 'arimadb' AS catalog_name, namespace_name AS schema_name, 'arimadb' AS schema_owner FROM namespaces;
+
+CREATE VIEW "information_schema.tables" AS
+    SELECT 'arimadb' AS table_catalog, 'public' AS table_schema, relation_name AS table_name,
+        if(is_view, 'VIEW', 'BASE TABLE') AS table_type, if(is_view, 'NO', 'YES') AS is_insertable_into
+    FROM arimadb_scan('relations');
+
+CREATE VIEW "information_schema.views" AS
+    SELECT table_catalog, table_schema, table_name, NULL::VARCHAR AS view_definition
+    FROM "information_schema.tables" WHERE table_type = 'VIEW';
+
+CREATE VIEW "information_schema.columns" AS
+    SELECT 'arimadb' AS table_catalog, 'public' AS table_schema, relation_name AS table_name, column_name,
+        column_number::INTEGER AS ordinal_position, NULL::VARCHAR AS column_default,
+        if(is_not_null, 'NO', 'YES') AS is_nullable, if(element_id = 0, sql_name, 'ARRAY') AS data_type,
+        NULL::INTEGER AS character_maximum_length,
+        MAP {'int2': 16, 'int4': 32, 'int8': 64, 'float4': 24, 'float8': 53}[type_name] AS numeric_precision,
+        CASE WHEN type_name IN ('int2', 'int4', 'int8') THEN 0 END AS numeric_scale,
+        MAP {'date': 0, 'timestamp': 6, 'timestamptz': 6}[type_name] AS datetime_precision,
+        'pg_catalog' AS udt_schema, type_name AS udt_name
+    FROM relation_columns;
+
+CREATE TABLE "information_schema.table_constraints" (constraint_schema TEXT, constraint_name TEXT, table_catalog TEXT,
+    table_schema TEXT, table_name TEXT, constraint_type TEXT);
+CREATE TABLE "information_schema.key_column_usage" (constraint_schema TEXT, constraint_name TEXT, table_catalog TEXT,
+    table_schema TEXT, table_name TEXT, column_name TEXT, ordinal_position INTEGER);

@@ -1,0 +1,107 @@
+-- The relations of pg_catalog that clients read, with the columns of PostgreSQL 15 that they use.
+
+CREATE VIEW namespaces AS
+    SELECT namespace_id::UINTEGER AS namespace_id, namespace_name
+    FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'madlib'))
+        AS namespace(namespace_id, namespace_name);
+
+CREATE VIEW relation_columns AS
+    SELECT *, list_contains(not_null_columns, column_name) AS is_not_null
+    FROM (SELECT relation_id, relation_name, not_null_columns, unnest(column_names) AS column_name,
+            unnest(column_types) AS type_id, generate_subscripts(column_names, 1) AS column_number
+        FROM arimadb_scan('relations'))
+    JOIN arimadb_scan('types') USING (type_id);
+
+CREATE VIEW "pg_catalog.pg_namespace" AS
+    SELECT namespace_id AS oid, namespace_name AS nspname, 10::UINTEGER AS nspowner, NULL::VARCHAR[] AS nspacl
+    FROM namespaces;
+
+CREATE VIEW "pg_catalog.pg_class" AS
+    SELECT relation_id AS oid, relation_name AS relname, 2200::UINTEGER AS relnamespace, 0::UINTEGER AS reltype,
+        0::UINTEGER AS reloftype, owner_id AS relowner, if(is_view, 0, 2)::UINTEGER AS relam,
+        0::UINTEGER AS reltablespace, (relation_bytes // 8192)::INTEGER AS relpages, relation_rows::FLOAT AS reltuples,
+        0::UINTEGER AS reltoastrelid, false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
+        if(is_view, 'v', 'r') AS relkind, len(column_names)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
+        false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
+        false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
+        NULL::VARCHAR[] AS relacl, NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
+    FROM arimadb_scan('relations');
+
+CREATE VIEW "pg_catalog.pg_attribute" AS
+    SELECT relation_id AS attrelid, column_name AS attname, type_id AS atttypid, -1 AS attstattarget,
+        type_length AS attlen, column_number::SMALLINT AS attnum, (element_id <> 0)::INTEGER AS attndims,
+        -1 AS atttypmod, 'p' AS attstorage, '' AS attcompression, is_not_null AS attnotnull, false AS atthasdef,
+        '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount,
+        0::UINTEGER AS attcollation, NULL::VARCHAR[] AS attacl, NULL::VARCHAR[] AS attoptions
+    FROM relation_columns;
+
+CREATE VIEW "pg_catalog.pg_type" AS
+    SELECT type_id AS oid, type_name AS typname, 11::UINTEGER AS typnamespace, 10::UINTEGER AS typowner,
+        type_length AS typlen, 'b' AS typtype, ',' AS typdelim, 0::UINTEGER AS typrelid, element_id AS typelem,
+        array_id AS typarray, if(element_id = 0, type_name || 'in', 'array_in') AS typinput, false AS typnotnull,
+        0::UINTEGER AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::UINTEGER AS typcollation,
+        NULL::VARCHAR AS typdefault
+    FROM arimadb_scan('types');
+
+CREATE VIEW "pg_catalog.pg_proc" AS
+    SELECT function_id AS oid, split_part(function_name, '.', -1) AS proname,
+        if(prefix(function_name, 'madlib.'), 13001, 2200)::UINTEGER AS pronamespace, 10::UINTEGER AS proowner,
+        'f' AS prokind, true AS proretset, 2249::UINTEGER AS prorettype, len(parameter_names)::SMALLINT AS pronargs,
+        array_to_string(parameter_types, ' ') AS proargtypes, parameter_names AS proargnames,
+        NULL::VARCHAR[] AS proargmodes, NULL::UINTEGER[] AS proallargtypes
+    FROM arimadb_scan('functions');
+
+CREATE VIEW "pg_catalog.pg_roles" AS
+    SELECT user_name AS rolname, is_administrator AS rolsuper, true AS rolinherit, is_administrator AS rolcreaterole,
+        false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+        '********' AS rolpassword, NULL::TIMESTAMPTZ AS rolvaliduntil, false AS rolbypassrls, user_id AS oid
+    FROM arimadb_scan('users');
+
+CREATE VIEW "pg_catalog.pg_user" AS
+    SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolpassword AS passwd
+    FROM "pg_catalog.pg_roles";
+
+CREATE VIEW "pg_catalog.pg_database" AS
+    SELECT 5::UINTEGER AS oid, 'arimadb' AS datname, 10::UINTEGER AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+        false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 'C' AS datcollate, 'C' AS datctype,
+        NULL::VARCHAR AS daticulocale, NULL::VARCHAR[] AS datacl;
+
+CREATE VIEW "pg_catalog.pg_settings" AS
+    SELECT setting_name AS name, setting_value AS setting FROM arimadb_scan('settings');
+
+CREATE VIEW "pg_catalog.pg_tables" AS
+    SELECT 'public' AS schemaname, relation_name AS tablename, owner_name AS tableowner, NULL::VARCHAR AS tablespace,
+        false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+    FROM arimadb_scan('relations') WHERE NOT is_view;
+
+CREATE VIEW "pg_catalog.pg_views" AS
+    SELECT 'public' AS schemaname, relation_name AS viewname, owner_name AS viewowner, NULL::VARCHAR AS definition
+    FROM arimadb_scan('relations') WHERE is_view;
+
+CREATE VIEW "pg_catalog.pg_am" AS SELECT 2::UINTEGER AS oid, 'column_blocks' AS amname, 't' AS amtype;
+
+-- The catalogs of objects that arimadb does not have are empty.
+
+CREATE TABLE "pg_catalog.pg_attrdef" (oid UINTEGER, adrelid UINTEGER, adnum SMALLINT, adbin TEXT);
+CREATE TABLE "pg_catalog.pg_auth_members" (roleid UINTEGER, member UINTEGER, grantor UINTEGER, admin_option BOOL);
+CREATE TABLE "pg_catalog.pg_collation" (oid UINTEGER, collname TEXT, collnamespace UINTEGER);
+CREATE TABLE "pg_catalog.pg_constraint" (oid UINTEGER, conname TEXT, connamespace UINTEGER, contype TEXT,
+    condeferrable BOOL, condeferred BOOL, convalidated BOOL, conrelid UINTEGER, contypid UINTEGER, conindid UINTEGER,
+    conparentid UINTEGER, confrelid UINTEGER, confupdtype TEXT, confdeltype TEXT, conkey SMALLINT[], confkey SMALLINT[]);
+CREATE TABLE "pg_catalog.pg_description" (objoid UINTEGER, classoid UINTEGER, objsubid INTEGER, description TEXT);
+CREATE TABLE "pg_catalog.pg_enum" (oid UINTEGER, enumtypid UINTEGER, enumsortorder FLOAT, enumlabel TEXT);
+CREATE TABLE "pg_catalog.pg_extension" (oid UINTEGER, extname TEXT, extnamespace UINTEGER, extversion TEXT);
+CREATE TABLE "pg_catalog.pg_index" (indexrelid UINTEGER, indrelid UINTEGER, indnatts SMALLINT, indnkeyatts SMALLINT,
+    indisunique BOOL, indisprimary BOOL, indisclustered BOOL, indisvalid BOOL, indkey SMALLINT[], indoption SMALLINT[],
+    indexprs TEXT, indpred TEXT);
+CREATE TABLE "pg_catalog.pg_inherits" (inhrelid UINTEGER, inhparent UINTEGER, inhseqno INTEGER, inhdetachpending BOOL);
+CREATE TABLE "pg_catalog.pg_policy" (oid UINTEGER, polname TEXT, polrelid UINTEGER, polcmd TEXT, polpermissive BOOL,
+    polroles UINTEGER[], polqual TEXT, polwithcheck TEXT);
+CREATE TABLE "pg_catalog.pg_publication" (oid UINTEGER, pubname TEXT, puballtables BOOL);
+CREATE TABLE "pg_catalog.pg_publication_namespace" (oid UINTEGER, pnpubid UINTEGER, pnnspid UINTEGER);
+CREATE TABLE "pg_catalog.pg_publication_rel" (oid UINTEGER, prpubid UINTEGER, prrelid UINTEGER, prqual TEXT,
+    prattrs SMALLINT[]);
+CREATE TABLE "pg_catalog.pg_sequence" (seqrelid UINTEGER, seqstart BIGINT, seqincrement BIGINT, seqmax BIGINT,
+    seqmin BIGINT, seqcache BIGINT, seqcycle BOOL);
+CREATE TABLE "pg_catalog.pg_statistic_ext" (oid UINTEGER, stxrelid UINTEGER, stxname TEXT, stxnamespace UINTEGER,
+    stxstattarget INTEGER, stxkind TEXT[]);
