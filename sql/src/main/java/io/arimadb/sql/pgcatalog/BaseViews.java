@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.table.TableDescription;
@@ -58,7 +57,7 @@ final class BaseViews {
                     .withColumn("not_null_columns", PgType.TEXT_ARRAY, Relation::notNullColumns),
             scope -> Stream.concat(
                     scope.getTables().listTables().stream().map(BaseViews::describeTable),
-                    Streams.mapWithIndex(Views.getViews().stream(), BaseViews::describeView)));
+                    Views.getViews().stream().map(BaseViews::describeView)));
 
     private static final View<PgType> TYPES = new View<>(
             "types",
@@ -153,7 +152,8 @@ final class BaseViews {
                 notNullColumns);
     }
 
-    private static Relation describeView(View<?> view, long index) {
+    private static Relation describeView(View<?> view) {
+        int index = List.copyOf(Views.getViews()).indexOf(view);
         return new Relation(
                 FIRST_VIEW_OID + index,
                 view.name(),

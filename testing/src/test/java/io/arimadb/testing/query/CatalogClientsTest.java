@@ -3,6 +3,7 @@ package io.arimadb.testing.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.google.common.io.Resources;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.Programs;
@@ -61,7 +62,8 @@ class CatalogClientsTest {
             """)
     void answersPsqlCommands(String command, String expectedText) {
         assumeTrue(Programs.canRun("psql", "--version"));
-        String output = Programs.run(cluster.getClientEnvironment(), List.of("psql", "-XA", "-c", command)).checkSuccess();
+        String output = Programs.run(cluster.getClientEnvironment(), List.of("psql", "-XA", "-c", command))
+                .checkSuccess();
         assertThat(output).contains(expectedText);
     }
 
@@ -70,17 +72,33 @@ class CatalogClientsTest {
         DatabaseMetaData metadata = connection.getMetaData();
         assertThat(readRows(metadata.getCatalogs(), "TABLE_CAT")).containsExactly("arimadb");
         assertThat(readRows(metadata.getSchemas(), "TABLE_SCHEM")).contains("public", "pg_catalog");
-        assertThat(readRows(metadata.getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}), "TABLE_NAME", "TABLE_TYPE"))
+        assertThat(readRows(
+                        metadata.getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}),
+                        "TABLE_NAME",
+                        "TABLE_TYPE"))
                 .contains("listed_load|TABLE", "arima_fits|VIEW");
-        assertThat(readRows(metadata.getColumns(null, null, "listed\\_load", "%"), "ORDINAL_POSITION", "COLUMN_NAME", "DATA_TYPE", "IS_NULLABLE"))
-                .containsExactly("1|ts|" + Types.TIMESTAMP + "|NO", "2|Load MW|" + Types.DOUBLE + "|YES", "3|note|" + Types.VARCHAR + "|YES");
+        assertThat(readRows(
+                        metadata.getColumns(null, null, "listed\\_load", "%"),
+                        "ORDINAL_POSITION",
+                        "COLUMN_NAME",
+                        "DATA_TYPE",
+                        "IS_NULLABLE"))
+                .containsExactly(
+                        "1|ts|" + Types.TIMESTAMP + "|NO",
+                        "2|Load MW|" + Types.DOUBLE + "|YES",
+                        "3|note|" + Types.VARCHAR + "|YES");
         assertThat(readRows(metadata.getTypeInfo(), "TYPE_NAME")).contains("float8", "_float8");
-        assertThat(readRows(metadata.getFunctions(null, "public", "arima%"), "FUNCTION_NAME")).contains("arima_fit");
+        assertThat(readRows(metadata.getFunctions(null, "public", "arima%"), "FUNCTION_NAME"))
+                .contains("arima_fit");
         assertThat(readRows(metadata.getProcedures(null, null, "%"))).isEmpty();
-        assertThat(readRows(metadata.getPrimaryKeys(null, "public", "listed_load"))).isEmpty();
-        assertThat(readRows(metadata.getImportedKeys(null, "public", "listed_load"))).isEmpty();
-        assertThat(readRows(metadata.getIndexInfo(null, "public", "listed_load", false, true))).isEmpty();
-        assertThat(readRows(metadata.getTablePrivileges(null, "public", "listed_load"), "GRANTEE")).contains("arimadb");
+        assertThat(readRows(metadata.getPrimaryKeys(null, "public", "listed_load")))
+                .isEmpty();
+        assertThat(readRows(metadata.getImportedKeys(null, "public", "listed_load")))
+                .isEmpty();
+        assertThat(readRows(metadata.getIndexInfo(null, "public", "listed_load", false, true)))
+                .isEmpty();
+        assertThat(readRows(metadata.getTablePrivileges(null, "public", "listed_load"), "GRANTEE"))
+                .contains("arimadb");
         assertThat(metadata.getSQLKeywords()).contains("ilike");
         assertThat(metadata.getMaxTableNameLength()).isEqualTo(63);
         assertThat(connection.getSchema()).isEqualTo("public");
@@ -90,7 +108,8 @@ class CatalogClientsTest {
     void roundTripsAPandasDataFrame() throws IOException {
         assumeTrue(Programs.canRun(PYTHON, "-c", "import pandas, psycopg2, sqlalchemy"));
         String script = Resources.toString(Resources.getResource(CatalogClientsTest.class, "pandas_client.py"), UTF_8);
-        assertThat(Programs.run(cluster.getClientEnvironment(), List.of(PYTHON, "-c", script)).checkSuccess())
+        assertThat(Programs.run(cluster.getClientEnvironment(), List.of(PYTHON, "-c", script))
+                        .checkSuccess())
                 .isEqualToIgnoringNewLines("first forecast: 2020-01-07 06:00:00");
     }
 

@@ -3,6 +3,7 @@ package io.arimadb.testing.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.arimadb.testing.PostgresServer;
@@ -49,7 +50,8 @@ class DifferentialQueryTest {
     static void dropTables() throws SQLException {
         for (Connection connection : Arrays.asList(postgres, arimadb)) {
             if (connection != null) {
-                try (connection; var statement = connection.createStatement()) {
+                try (connection;
+                        var statement = connection.createStatement()) {
                     statement.execute("DROP TABLE IF EXISTS readings, demand, zoned, days, nothing");
                 }
             }
@@ -69,7 +71,10 @@ class DifferentialQueryTest {
                 .withFailMessage("%s%n  arimadb:    %s%n  PostgreSQL: %s", sql, actual, expected)
                 .usingRecursiveComparison()
                 .ignoringFields("message")
-                .withEqualsForType((a, b) -> a.equals(b) || Math.abs(a - b) <= RELATIVE_TOLERANCE * Math.min(Math.abs(a), Math.abs(b)), Double.class)
+                .withEqualsForType(
+                        (a, b) -> a.equals(b)
+                                || Math.abs(a - b) <= RELATIVE_TOLERANCE * Math.min(Math.abs(a), Math.abs(b)),
+                        Double.class)
                 .isEqualTo(expected);
     }
 
@@ -79,7 +84,8 @@ class DifferentialQueryTest {
     }
 
     private static Outcome runQuery(Connection connection, String sql) {
-        try (var statement = connection.createStatement(); ResultSet result = statement.executeQuery(sql)) {
+        try (var statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
             ResultSetMetaData metadata = result.getMetaData();
             List<String> columns = new ArrayList<>();
             for (int column = 1; column <= metadata.getColumnCount(); column++) {
@@ -90,7 +96,8 @@ class DifferentialQueryTest {
                 List<Object> row = new ArrayList<>();
                 for (int column = 1; column <= columns.size(); column++) {
                     String text = result.getString(column);
-                    boolean isInexact = text != null && Set.of("float8", "numeric").contains(metadata.getColumnTypeName(column));
+                    boolean isInexact =
+                            text != null && Set.of("float8", "numeric").contains(metadata.getColumnTypeName(column));
                     row.add(isInexact ? Double.valueOf(text) : text);
                 }
                 rows.add(row);

@@ -61,6 +61,8 @@ public final class RowType<T> {
                 estimatedRowCount,
                 columnIndexes -> Scan.ofRows(rowSupplier
                         .get()
-                        .map(row -> Lists.transform(columnIndexes, index -> getValue(row, index)))));
+                        .map(row -> columnIndexes.stream()
+                                .<@Nullable Object>map(index -> getValue(row, index))
+                                .toList())));
     }
 }
