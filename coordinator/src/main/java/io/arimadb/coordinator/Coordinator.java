@@ -1,6 +1,7 @@
 package io.arimadb.coordinator;
 
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.coordinator.fit.CatalogFitService;
 import io.arimadb.coordinator.fit.FitService;
@@ -56,6 +57,10 @@ public final class Coordinator implements AutoCloseable {
     /** Returns whether this coordinator has joined its cluster and knows a leader. */
     public boolean isReady() {
         return catalog.isReady();
+    }
+
+    public List<CoordinatorRow> getCoordinators() {
+        return catalog.getCoordinators();
     }
 
     public Catalog getCatalog() {

@@ -1,19 +1,20 @@
 package io.arimadb.rpc;
 
-import io.grpc.ServerInterceptor;
-import io.grpc.StatusRuntimeException;
-import io.grpc.ServerCallHandler;
-import io.grpc.ClientInterceptors;
-import io.grpc.Channel;
-import io.arimadb.common.ErrorCode;
-import io.grpc.ServerCall;
-import java.util.function.IntSupplier;
-import io.grpc.BindableService;
-import java.util.List;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.Metadata;
-import io.grpc.stub.MetadataUtils;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
+import java.util.List;
+import java.util.function.IntSupplier;
+
 /**
  * Rejects a call that was meant for another worker. Addresses can be reassigned, so an outdated directory may map two
  * ids to one process, whose two acknowledgements must not count as two replicas.

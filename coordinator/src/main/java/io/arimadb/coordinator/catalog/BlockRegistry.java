@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.storage.BlockId;
 import java.util.List;
@@ -24,7 +25,7 @@ record BlockRegistry(PSortedMap<BlockId, List<Integer>> replicas, PSortedMap<Blo
     }
 
     BlockRegistry changeReplicas(CatalogCommand.ChangeReplicas.Change change, WorkerRegistry workers) {
-        BlockId blockId = CatalogMessages.toBlockId(change.getBlockId());
+        BlockId blockId = BlockMessages.fromMessage(change.getBlockId());
         List<Integer> current = replicas.get(blockId);
         if (current == null || workers.isAnyRemoved(change.getAddedWorkerIdsList())) {
             return this;

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Maps;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -86,7 +87,7 @@ public final class CatalogCodec {
 
     private static StoredCatalog.BlockLocation encodeLocation(CatalogState state, BlockId blockId) {
         StoredCatalog.BlockLocation.Builder message = StoredCatalog.BlockLocation.newBuilder()
-                .setId(CatalogMessages.toMessage(blockId))
+                .setId(BlockMessages.toMessage(blockId))
                 .addAllWorkerIds(state.getReplicas(blockId));
         RetiredBlock retired = state.blocks.retired().get(blockId);
         if (retired != null) {
@@ -96,7 +97,7 @@ public final class CatalogCodec {
     }
 
     private static BlockRegistry addLocation(BlockRegistry blocks, StoredCatalog.BlockLocation message) {
-        BlockId blockId = CatalogMessages.toBlockId(message.getId());
+        BlockId blockId = BlockMessages.fromMessage(message.getId());
         BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList());
         return message.hasRetiredTableId()
                 ? extended.retireBlock(

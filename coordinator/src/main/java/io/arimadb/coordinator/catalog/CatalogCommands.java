@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
@@ -109,7 +110,7 @@ public final class CatalogCommands {
                 CatalogCommand.ChangeReplicas.newBuilder().setTransactionId(transactionId);
         for (ReplicaChange change : changes) {
             command.addChangesBuilder()
-                    .setBlockId(CatalogMessages.toMessage(change.blockId()))
+                    .setBlockId(BlockMessages.toMessage(change.blockId()))
                     .addAllAddedWorkerIds(change.addedWorkerIds())
                     .addAllRemovedWorkerIds(change.removedWorkerIds());
         }
@@ -132,7 +133,7 @@ public final class CatalogCommands {
                 .setTableName(base.name())
                 .setTableId(base.id())
                 .setBaseVersion(base.version());
-        removedBlockIds.forEach(blockId -> command.addRemovedBlockIds(CatalogMessages.toMessage(blockId)));
+        removedBlockIds.forEach(blockId -> command.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
         command.addAllAddedBlocks(addedBlocks);
         return CatalogCommand.newBuilder().setReplaceBlocks(command).build();
     }
@@ -140,7 +141,7 @@ public final class CatalogCommands {
     /** Turns retired blocks into garbage, skipping those not in {@link CatalogState#getReleasableBlocks}. */
     public static CatalogCommand releaseBlocks(Collection<BlockId> blockIds) {
         CatalogCommand.ReleaseBlocks.Builder command = CatalogCommand.ReleaseBlocks.newBuilder();
-        blockIds.forEach(blockId -> command.addBlockIds(CatalogMessages.toMessage(blockId)));
+        blockIds.forEach(blockId -> command.addBlockIds(BlockMessages.toMessage(blockId)));
         return CatalogCommand.newBuilder().setReleaseBlocks(command).build();
     }
 

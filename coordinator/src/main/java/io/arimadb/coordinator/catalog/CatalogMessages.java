@@ -1,35 +1,18 @@
 package io.arimadb.coordinator.catalog;
 
 import io.arimadb.rpc.NodeAddress;
-import io.arimadb.rpc.proto.BlockIdMessage;
-import io.arimadb.rpc.proto.KeyRangeMessage;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.StoredSchema;
 import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.rpc.proto.WrittenBlock;
-import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 
 /** Converts between catalog values and their stored messages. */
 final class CatalogMessages {
     private CatalogMessages() {}
-
-    static KeyRangeMessage toMessage(KeyRange range) {
-        return KeyRangeMessage.newBuilder()
-                .setFirstKey(range.firstKey())
-                .setLastKey(range.lastKey())
-                .build();
-    }
-
-    static BlockIdMessage toMessage(BlockId id) {
-        return BlockIdMessage.newBuilder()
-                .setTransactionId(id.transactionId())
-                .setSequence(id.sequence())
-                .build();
-    }
 
     static StoredSchema toMessage(TableSchema schema) {
         StoredSchema.Builder message = StoredSchema.newBuilder().setTimeColumnIndex(schema.timeColumnIndex());
@@ -53,20 +36,12 @@ final class CatalogMessages {
                 .build();
     }
 
-    static KeyRange toKeyRange(KeyRangeMessage message) {
-        return new KeyRange(message.getFirstKey(), message.getLastKey());
-    }
-
-    static BlockId toBlockId(BlockIdMessage message) {
-        return new BlockId(message.getTransactionId(), message.getSequence());
-    }
-
     static BlockEntry toBlockEntry(WrittenBlock message, CommitOrder commitOrder) {
         return new BlockEntry(
-                toBlockId(message.getId()),
+                BlockMessages.fromMessage(message.getId()),
                 message.getRowCount(),
                 message.getByteCount(),
-                toKeyRange(message.getKeyRange()),
+                BlockMessages.fromMessage(message.getKeyRange()),
                 commitOrder);
     }
 

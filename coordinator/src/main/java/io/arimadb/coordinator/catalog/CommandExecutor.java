@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -86,7 +87,7 @@ final class CommandExecutor {
 
     private void releaseBlocks(CatalogCommand.ReleaseBlocks command) {
         command.getBlockIdsList().stream()
-                .map(CatalogMessages::toBlockId)
+                .map(BlockMessages::fromMessage)
                 .filter(previous::isReleasable)
                 .forEach(blockId -> next.blocks = next.blocks.releaseBlock(blockId));
     }

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
@@ -37,7 +38,7 @@ final class TableCodec {
                 .map(TableCodec::encodeBlock)
                 .forEach(message::addAddedBlocks);
         Sets.difference(knownIds, table.blocksById().keySet())
-                .forEach(blockId -> message.addRemovedBlockIds(CatalogMessages.toMessage(blockId)));
+                .forEach(blockId -> message.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
         table.tombstones()
                 .forEach(tombstone -> message.addTombstones(encodeRange(tombstone.range(), tombstone.commitOrder())));
         for (ChangeLog.Entry change : table.changeLog().entries()) {
@@ -54,7 +55,7 @@ final class TableCodec {
                 id -> TableSnapshot.createEmpty(
                         id, message.getName(), message.getOwner(), CatalogMessages.toSchema(message.getSchema())));
         PSortedMap<BlockId, BlockEntry> blocks = base.blocksById()
-                .minusAll(Lists.transform(message.getRemovedBlockIdsList(), CatalogMessages::toBlockId))
+                .minusAll(Lists.transform(message.getRemovedBlockIdsList(), BlockMessages::fromMessage))
                 .plusAll(Maps.uniqueIndex(
                         Lists.transform(message.getAddedBlocksList(), TableCodec::decodeBlock), BlockEntry::id));
         List<Tombstone> tombstones = Lists.transform(
@@ -78,7 +79,7 @@ final class TableCodec {
 
     private static StoredTable.Block encodeBlock(BlockEntry block) {
         return StoredTable.Block.newBuilder()
-                .setId(CatalogMessages.toMessage(block.id()))
+                .setId(BlockMessages.toMessage(block.id()))
                 .setRowCount(block.rowCount())
                 .setByteCount(block.byteCount())
                 .setRange(encodeRange(block.keyRange(), block.commitOrder()))
@@ -87,7 +88,7 @@ final class TableCodec {
 
     private static BlockEntry decodeBlock(StoredTable.Block message) {
         return new BlockEntry(
-                CatalogMessages.toBlockId(message.getId()),
+                BlockMessages.fromMessage(message.getId()),
                 message.getRowCount(),
                 message.getByteCount(),
                 decodeRange(message.getRange()),
@@ -96,14 +97,14 @@ final class TableCodec {
 
     private static StoredTable.OrderedRange encodeRange(KeyRange range, CommitOrder order) {
         return StoredTable.OrderedRange.newBuilder()
-                .setRange(CatalogMessages.toMessage(range))
+                .setRange(BlockMessages.toMessage(range))
                 .setVersion(order.version())
                 .setStatementIndex(order.statementIndex())
                 .build();
     }
 
     private static KeyRange decodeRange(StoredTable.OrderedRange message) {
-        return CatalogMessages.toKeyRange(message.getRange());
+        return BlockMessages.fromMessage(message.getRange());
     }
 
     private static CommitOrder decodeOrder(StoredTable.OrderedRange message) {

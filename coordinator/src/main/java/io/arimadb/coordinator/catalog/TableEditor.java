@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -48,7 +49,7 @@ final class TableEditor {
     void replaceBlocks(CatalogCommand.ReplaceBlocks command) {
         next.transactions = next.transactions.commitTransaction(command.getTransactionId());
         TableSnapshot table = next.getTable(command.getTableName(), command.getTableId());
-        List<BlockId> removedIds = Lists.transform(command.getRemovedBlockIdsList(), CatalogMessages::toBlockId);
+        List<BlockId> removedIds = Lists.transform(command.getRemovedBlockIdsList(), BlockMessages::fromMessage);
         if (!removedIds.stream().allMatch(table.blocksById()::containsKey)) {
             throw new ArimadbException(
                     ErrorCode.SERIALIZATION_FAILURE,
@@ -78,7 +79,7 @@ final class TableEditor {
         CommitOrder order = new CommitOrder(version, statementIndex);
         switch (statement.getKindCase()) {
             case APPEND -> appendBlocks(table, statement.getAppend().getBlocksList(), order);
-            case DELETE -> deleteRange(table, new Tombstone(CatalogMessages.toKeyRange(statement.getDelete()), order));
+            case DELETE -> deleteRange(table, new Tombstone(BlockMessages.fromMessage(statement.getDelete()), order));
             case TRUNCATE -> deleteRange(table, new Tombstone(KeyRange.ALL, order));
             case DROP -> {
                 deleteRange(table, new Tombstone(KeyRange.ALL, order));
@@ -90,7 +91,7 @@ final class TableEditor {
     }
 
     private void appendBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
-        List<KeyRange> ranges = Lists.transform(blocks, block -> CatalogMessages.toKeyRange(block.getKeyRange()));
+        List<KeyRange> ranges = Lists.transform(blocks, block -> BlockMessages.fromMessage(block.getKeyRange()));
         next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges));
     }
 

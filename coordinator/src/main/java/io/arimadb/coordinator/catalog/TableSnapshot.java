@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
@@ -53,11 +54,7 @@ public record TableSnapshot(
 
     /** Returns {@code block} with its tombstones resolved, as workers take it. */
     public VisibleBlock toVisibleBlock(BlockEntry block) {
-        VisibleBlock.Builder message = VisibleBlock.newBuilder()
-                .setTransactionId(block.id().transactionId())
-                .setSequence(block.id().sequence());
-        getDeletedRanges(block).ranges().forEach(range -> message.addDeletedRanges(CatalogMessages.toMessage(range)));
-        return message.build();
+        return BlockMessages.toVisibleBlock(block.id(), getDeletedRanges(block));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRange;
@@ -37,7 +38,7 @@ public final class TableStatements {
 
     /** Deletes the rows in {@code range} that earlier commits and earlier statements wrote. */
     public static TableStatement deleteRange(TableSnapshot table, KeyRange range) {
-        return startStatement(table).setDelete(CatalogMessages.toMessage(range)).build();
+        return startStatement(table).setDelete(BlockMessages.toMessage(range)).build();
     }
 
     private static TableStatement.Builder startStatement(TableSnapshot table) {

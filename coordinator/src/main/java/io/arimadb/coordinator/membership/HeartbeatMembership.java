@@ -1,20 +1,21 @@
 package io.arimadb.coordinator.membership;
 
-import io.arimadb.coordinator.catalog.Catalog;
-import java.util.concurrent.ConcurrentHashMap;
-import io.arimadb.rpc.proto.Heartbeat;
-import io.arimadb.coordinator.catalog.WorkerEntry;
-import org.slf4j.Logger;
-import java.time.Duration;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.CatalogState;
-import org.slf4j.LoggerFactory;
-import java.util.List;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
-import java.util.Optional;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.rpc.proto.Heartbeat;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Derives liveness from heartbeat streams. A worker is live while its stream is open and not silent for the timeout. A
  * killed process closes its stream at once, so the timeout can be long enough for a busy worker.
@@ -65,14 +66,19 @@ public final class HeartbeatMembership implements Membership {
     }
 
     void recordHeartbeat(long streamId, Heartbeat heartbeat) {
-        reports.put(heartbeat.getWorkerId(), new Report(streamId, heartbeat, System.nanoTime() + HEARTBEAT_TIMEOUT.toNanos()));
+        reports.put(
+                heartbeat.getWorkerId(),
+                new Report(streamId, heartbeat, System.nanoTime() + HEARTBEAT_TIMEOUT.toNanos()));
     }
 
     /** Has no effect if the worker has already opened another stream. */
     void recordDisconnection(long streamId, int workerId) {
         LOGGER.info("Worker {} disconnected", workerId);
-        reports.computeIfPresent(workerId, (_, report) ->
-                report.streamId == streamId ? new Report(streamId, report.heartbeat, System.nanoTime()) : report);
+        reports.computeIfPresent(
+                workerId,
+                (_, report) -> report.streamId == streamId
+                        ? new Report(streamId, report.heartbeat, System.nanoTime())
+                        : report);
     }
 
     private WorkerStatus toStatus(WorkerEntry worker) {

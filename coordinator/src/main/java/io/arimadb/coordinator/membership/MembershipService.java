@@ -1,25 +1,26 @@
 package io.arimadb.coordinator.membership;
 
-import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.rpc.proto.MembershipServiceGrpc;
-import io.arimadb.rpc.NodeAddress;
-import io.arimadb.rpc.proto.DirectoryUpdate;
-import io.arimadb.coordinator.catalog.WorkerState;
-import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.proto.Heartbeat;
-import io.arimadb.coordinator.catalog.WorkerEntry;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import io.arimadb.rpc.RpcCalls;
-import io.arimadb.rpc.proto.JoinClusterRequest;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.rpc.proto.JoinClusterResponse;
-import java.util.List;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.WorkerEntry;
+import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.DirectoryUpdate;
+import io.arimadb.rpc.proto.Heartbeat;
+import io.arimadb.rpc.proto.JoinClusterRequest;
+import io.arimadb.rpc.proto.JoinClusterResponse;
+import io.arimadb.rpc.proto.MembershipServiceGrpc;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Serves the workers' registrations and heartbeats, and keeps their directories and this coordinator's current. */
 public final class MembershipService extends MembershipServiceGrpc.MembershipServiceImplBase {
     private final Catalog catalog;
@@ -86,9 +87,13 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
     }
 
     private void updateDirectory(CatalogState state) {
-        long version = state.getWorkers().stream().mapToLong(WorkerEntry::version).max().orElse(0);
+        long version = state.getWorkers().stream()
+                .mapToLong(WorkerEntry::version)
+                .max()
+                .orElse(0);
         if (version > snapshot.version) {
-            directory.update(state.getWorkers().stream().collect(Collectors.toMap(WorkerEntry::id, WorkerEntry::address)));
+            directory.update(
+                    state.getWorkers().stream().collect(Collectors.toMap(WorkerEntry::id, WorkerEntry::address)));
             snapshot = new DirectorySnapshot(version, List.copyOf(state.getWorkers()));
         }
     }
@@ -133,7 +138,8 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
                 endStream();
                 updates.onError(RpcCalls.toStatusException(new ArimadbException(
                         ErrorCode.UNDEFINED_OBJECT,
-                        "worker %d at %s is not registered".formatted(heartbeat.getWorkerId(), heartbeat.getAddress()))));
+                        "worker %d at %s is not registered"
+                                .formatted(heartbeat.getWorkerId(), heartbeat.getAddress()))));
                 return;
             }
             workerId = heartbeat.getWorkerId();

@@ -1,19 +1,20 @@
 package io.arimadb.worker.membership;
 
-import io.arimadb.rpc.proto.WorkerIdentity;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import org.slf4j.Logger;
-import io.arimadb.rpc.MessageFile;
-import io.arimadb.common.ErrorCode;
-import org.slf4j.LoggerFactory;
-import java.util.UUID;
-import io.arimadb.rpc.proto.JoinClusterResponse;
-import io.arimadb.storage.CorruptDataException;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.JoinClusterResponse;
+import io.arimadb.rpc.proto.WorkerIdentity;
+import io.arimadb.storage.CorruptDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The file that ties a data directory to one cluster and one worker. A directory without it counts as a new disk,
  * and so does one whose file is corrupt; the blocks in it remain usable as sources for repair.
@@ -29,8 +30,10 @@ final class IdentityFile {
 
     IdentityFile(Path dataDirectory) {
         file = dataDirectory.resolve(FILE_NAME);
-        identity = readIdentity().orElseGet(() -> writeIdentity(
-                WorkerIdentity.newBuilder().setDiskId(UUID.randomUUID().toString()).build()));
+        identity = readIdentity()
+                .orElseGet(() -> writeIdentity(WorkerIdentity.newBuilder()
+                        .setDiskId(UUID.randomUUID().toString())
+                        .build()));
     }
 
     WorkerIdentity getIdentity() {

@@ -1,36 +1,37 @@
 package io.arimadb.worker.membership;
 
-import java.util.function.Supplier;
-import io.arimadb.rpc.proto.WorkerIdentity;
-import io.arimadb.rpc.NodeAddress;
-import io.arimadb.rpc.proto.DirectoryUpdate;
-import io.grpc.Context;
-import io.arimadb.rpc.proto.SegmentUsage;
-import java.time.Duration;
-import io.arimadb.rpc.RpcCalls;
-import io.grpc.stub.StreamObserver;
-import io.arimadb.rpc.HedgedCall;
-import java.util.List;
-import io.arimadb.common.Blocking;
-import java.util.concurrent.CountDownLatch;
-import java.util.Map;
-import java.util.function.LongSupplier;
-import io.arimadb.rpc.RpcChannels;
-import java.util.ArrayList;
-import io.arimadb.rpc.WorkerDirectory;
-import java.nio.file.Path;
-import io.arimadb.rpc.proto.Heartbeat;
 import com.google.common.util.concurrent.Uninterruptibles;
-import org.slf4j.Logger;
-import io.arimadb.rpc.proto.JoinClusterRequest;
-import java.util.Collections;
-import io.arimadb.common.ErrorCode;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.ThreadLocalRandom;
-import io.arimadb.rpc.proto.JoinClusterResponse;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.HedgedCall;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.DirectoryUpdate;
+import io.arimadb.rpc.proto.Heartbeat;
+import io.arimadb.rpc.proto.JoinClusterRequest;
+import io.arimadb.rpc.proto.JoinClusterResponse;
 import io.arimadb.rpc.proto.MembershipServiceGrpc;
+import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.rpc.proto.WorkerIdentity;
+import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Registers this worker, sends heartbeats to every coordinator and keeps the worker directory current.
  *

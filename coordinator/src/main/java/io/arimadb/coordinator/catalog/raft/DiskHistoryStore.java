@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.DiskHistory;
 import io.arimadb.rpc.proto.StoredDiskHistory;
 import io.arimadb.storage.CorruptDataException;
@@ -18,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * that returns with an outdated disk can learn this from any peer.
  */
 final class DiskHistoryStore {
+    private static final MessageFile<StoredDiskHistory> FORMAT =
+            new MessageFile<>(0x41524448, StoredDiskHistory.parser());
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskHistoryStore.class);
 
     private final Path file;
@@ -102,7 +105,7 @@ final class DiskHistoryStore {
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
                 Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-                MessageFile.DISK_HISTORY.writeMessage(temporaryFile, current);
+                FORMAT.writeMessage(temporaryFile, current);
                 MessageFile.publishFile(temporaryFile, file);
                 saved = current;
             }
@@ -118,9 +121,7 @@ final class DiskHistoryStore {
 
     private static StoredDiskHistory readFile(Path file) throws IOException {
         try {
-            return Files.exists(file)
-                    ? MessageFile.DISK_HISTORY.readMessage(file)
-                    : StoredDiskHistory.getDefaultInstance();
+            return Files.exists(file) ? FORMAT.readMessage(file) : StoredDiskHistory.getDefaultInstance();
         } catch (CorruptDataException e) {
             LOGGER.warn("Treating the catalog as outdated: {}", e.getMessage());
             return StoredDiskHistory.getDefaultInstance();

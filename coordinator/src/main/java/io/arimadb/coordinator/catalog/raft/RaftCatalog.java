@@ -1,6 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -15,6 +18,9 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +88,29 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     /** Returns whether this coordinator has joined the cluster, is up to date and knows a leader. */
     public boolean isReady() {
         return joined.isDone() && getLeaderId().isPresent();
+    }
+
+    /** Asks every coordinator for its status. This needs no majority. */
+    public List<CoordinatorRow> getCoordinators() {
+        CoordinatorStatus local = node.getStatus();
+        Map<Integer, ListenableFuture<CoordinatorStatus>> replies = peers.exchangeStatus(local);
+        List<CoordinatorRow> rows = new ArrayList<>();
+        for (int id = 0; id < config.peers().size(); id++) {
+            ListenableFuture<CoordinatorStatus> reply = replies.getOrDefault(id, Futures.immediateFuture(local));
+            CoordinatorStatus status = Blocking.await(Futures.catching(
+                    reply,
+                    Exception.class,
+                    _ -> CoordinatorStatus.getDefaultInstance(),
+                    MoreExecutors.directExecutor()));
+            rows.add(new CoordinatorRow(
+                    id,
+                    config.peers().get(id).rpcAddress(),
+                    id == getCoordinatorId(),
+                    CoordinatorRow.Role.of(status),
+                    status.getTerm(),
+                    status.getCommitIndex()));
+        }
+        return rows;
     }
 
     @Override

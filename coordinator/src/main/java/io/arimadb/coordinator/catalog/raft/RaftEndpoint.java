@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogRecord;

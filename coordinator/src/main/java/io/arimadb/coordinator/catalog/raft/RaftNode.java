@@ -7,6 +7,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogRecord;

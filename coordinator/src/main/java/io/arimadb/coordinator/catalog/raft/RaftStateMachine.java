@@ -8,7 +8,9 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds committed entries to {@link CatalogStateMachine}, and writes and loads its snapshots. */
 final class RaftStateMachine extends BaseStateMachine {
+    private static final MessageFile<StoredCatalog> SNAPSHOT_FORMAT =
+            new MessageFile<>(0x41524353, StoredCatalog.parser());
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(10);
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
@@ -159,7 +163,7 @@ final class RaftStateMachine extends BaseStateMachine {
         if (snapshot != null) {
             setState(
                     CatalogCodec.decodeState(
-                            MessageFile.SNAPSHOT.readMessage(snapshot.getFile().getPath())),
+                            SNAPSHOT_FORMAT.readMessage(snapshot.getFile().getPath())),
                     snapshot.getTermIndex());
         }
     }
@@ -172,7 +176,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
     private SingleFileSnapshotInfo writeSnapshot(CatalogState snapshotState, TermIndex position) throws IOException {
         try {
-            MessageFile.SNAPSHOT.writeMessage(temporarySnapshotFile, CatalogCodec.encodeState(snapshotState));
+            SNAPSHOT_FORMAT.writeMessage(temporarySnapshotFile, CatalogCodec.encodeState(snapshotState));
         } catch (IOException e) {
             Files.deleteIfExists(temporarySnapshotFile);
             Blocking.sleep(SNAPSHOT_RETRY_DELAY);

@@ -75,12 +75,12 @@ final class CatalogCluster implements AutoCloseable {
     }
 
     void stopNodes(int... ids) {
-        for (int id : ids) {
-            if (catalogs[id] != null) {
-                catalogs[id].close();
-                catalogs[id] = null;
-            }
-        }
+        Arrays.stream(ids)
+                .parallel()
+                .mapToObj(id -> catalogs[id])
+                .filter(Objects::nonNull)
+                .forEach(RaftCatalog::close);
+        Arrays.stream(ids).forEach(id -> catalogs[id] = null);
     }
 
     int waitForLeader() {

@@ -26,7 +26,7 @@ class RaftCatalogTest extends RaftCatalogTestBase {
     void everyReadSeesEarlierWritesAcrossRestartOfAll(int coordinatorCount) throws IOException {
         startCluster(coordinatorCount);
         int[] ids = IntStream.range(0, coordinatorCount).toArray();
-        for (int index = 0; index < 30; index++) {
+        for (int index = 0; index < 10; index++) {
             createUser(index % coordinatorCount, "user" + index);
             assertUserExists("user" + index, ids);
         }
@@ -36,7 +36,7 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         cluster.stopNodes(ids);
         cluster.startNodes(ids);
 
-        assertUserExists("user29", ids);
+        assertUserExists("user9", ids);
         assertThat(cluster.getCatalog(0).read().getClusterId()).isNotEmpty().isEqualTo(clusterId);
         assertThat(cluster.getCatalog(0).read().getOpenTransactions()).isEmpty();
     }

@@ -1,0 +1,248 @@
+package io.arimadb.coordinator.fit;
+
+import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
+import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.diagnostics.Correlogram;
+import io.arimadb.model.forecast.Backtest;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FitServiceTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final InMemoryCatalog catalog = new InMemoryCatalog(1);
+    private final CatalogFixture fixture = new CatalogFixture(catalog);
+    private final LocalSeriesSource source = new LocalSeriesSource();
+    private final RpcChannels channels = new RpcChannels(null);
+    private RpcServer server;
+    private CatalogFitService fits;
+
+    @BeforeEach
+    void startService() {
+        fits = new CatalogFitService(
+                catalog,
+                _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
+                _ -> source,
+                TIMEOUT);
+        server = RpcServer.start("127.0.0.1", 0, null, List.of(fits.getRpcService()));
+        createTable("load", 1000);
+    }
+
+    @AfterEach
+    void stopService() {
+        catalog.close();
+        channels.close();
+        server.close();
+        await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 0);
+    }
+
+    @Test
+    void searchRanksCompleteFitsDespiteAFailedOrder() {
+        List<FitRow> rows = waitForSearch(submitSearch("load", "(0,0,0); (0,0,0)(0,1,0)[2000]; (1,0,0)"));
+
+        assertThat(rows)
+                .extracting(FitRow::status)
+                .containsExactly(FitStatus.COMPLETE, FitStatus.FAILED, FitStatus.COMPLETE);
+        assertThat(rows).extracting(FitRow::rank).containsExactly(2, null, 1);
+        assertRefused(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "too few rows", () -> fits.forecast(2, 1, 0.95, false));
+        assertThat(fits.listFits(new FitFilter(3L, null)))
+                .extracting(FitRow::rank)
+                .containsExactly(1);
+        assertThat(fits.listFits(new FitFilter(4L, null))).isEmpty();
+        assertThat(fits.listIterations(new FitFilter(3L, 1L)))
+                .hasSize(rows.get(2).result().model().passCount())
+                .allMatch(pass -> pass.rowCount() == 1000);
+    }
+
+    @Test
+    void fitIgnoresWritesDropAndFailoverAfterItsSubmission() {
+        source.blockTable("load");
+        long searchId = submitSearch("load", "(1,0,1)");
+        waitForPhase(searchId, LocalSeriesSource.BLOCKED_PHASE);
+        fixture.appendRows("load", 1000, 1999);
+        fixture.dropTable("load");
+        catalog.startNewEpoch();
+        assertRefused(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "still running", () -> fits.getCompleteFit(1));
+        source.unblockTables();
+
+        FittedModel expected = Estimator.fit(
+                LocalSeriesSource.createSeries(1000), Order.of(1, 0, 1), FitOptions.DEFAULT, FitListener.NONE);
+        assertThat(waitForSearch(searchId).getFirst().result().model())
+                .usingRecursiveComparison()
+                .isEqualTo(expected);
+        assertThat(fits.forecast(1, 5, 0.9, false))
+                .isEqualTo(new Forecast(ColumnType.BIGINT, 999, 1, Forecaster.forecast(expected, 5, 0.9)));
+        assertRefused(ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(1, 5, 0.9, true));
+    }
+
+    @Test
+    void cancellationStopsTheThreadsAndDeletionRemovesTheFits() {
+        source.blockTable("load");
+        long searchId = submitSearch("load", "(0..9,0,0..9)");
+        waitForPhase(searchId, LocalSeriesSource.BLOCKED_PHASE);
+        assertRefused(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "running",
+                () -> fits.deleteSearch(ADMINISTRATOR, searchId));
+
+        fits.cancelSearch(ADMINISTRATOR, searchId);
+
+        assertThat(waitForSearch(searchId)).hasSize(100).allMatch(row -> row.errorCode() == ErrorCode.QUERY_CANCELED);
+        await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 0);
+        fits.deleteSearch(ADMINISTRATOR, searchId);
+        assertRefused(ErrorCode.UNDEFINED_OBJECT, "search_id 1", () -> waitForSearch(searchId));
+    }
+
+    @Test
+    void failureToOpenTheSeriesFailsEveryFitWithItsReason() {
+        fixture.createTable(ADMINISTRATOR, "unreachable");
+        assertThat(waitForSearch(submitSearch("unreachable", "(1..2,0,0)")))
+                .extracting(FitRow::error)
+                .containsOnly("timed out waiting for workers");
+    }
+
+    @Test
+    void invalidSubmissionsNameTheirCauseAndStoreNothing() {
+        assertRefused(ErrorCode.UNDEFINED_TABLE, "missing", () -> submitSearch("missing", "(1,0,0)"));
+        assertRefused(ErrorCode.INVALID_PARAMETER_VALUE, "(1,0)", () -> submitSearch("load", "(1,0)"));
+        Map.of(
+                        "missing",
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "note",
+                        ErrorCode.DATATYPE_MISMATCH,
+                        "ts",
+                        ErrorCode.INVALID_PARAMETER_VALUE)
+                .forEach((column, code) -> assertRefused(
+                        code,
+                        column,
+                        () -> fits.submitSearch(SearchRequest.of(ADMINISTRATOR, "load", column, "(1,0,0)"))));
+        assertRefused(
+                ErrorCode.INVALID_PARAMETER_VALUE,
+                "chunk_rows is 0",
+                () -> fits.submitSearch(createRequestWithOptions(0)));
+        assertThat(fits.listFits(FitFilter.ALL)).isEmpty();
+    }
+
+    @Test
+    void repeatedRequestIdReturnsTheSameSearch() {
+        SearchRequest request = createRequestWithOptions(100);
+        List<Long> searchIds = TaskGroup.mapConcurrently(Collections.nCopies(8, request), fits::submitSearch);
+        fixture.dropTable("load");
+
+        assertThat(searchIds).containsOnly(fits.submitSearch(request));
+        assertThat(fits.listFits(FitFilter.ALL)).extracting(FitRow::request).containsExactly(request, request);
+        assertRefused(
+                ErrorCode.DUPLICATE_OBJECT,
+                "different arguments",
+                () -> fits.submitSearch(createRequestWithOptions(200)));
+    }
+
+    @Test
+    void shortSeriesOvertakesAFullQueueOfLongOnes() {
+        List<Long> searchIds = new ArrayList<>();
+        for (String table : List.of("long1", "long2", "long3")) {
+            fixture.createUser("owner of " + table);
+            createTable(table, 1_000_000_000);
+            source.blockTable(table);
+            IntStream.range(0, 25)
+                    .forEach(_ -> searchIds.add(
+                            fits.submitSearch(SearchRequest.of("owner of " + table, table, "value", "(0..1,0..1,0)"))));
+        }
+
+        assertThat(waitForSearch(submitSearch("load", "(1,0,0)")).getFirst().status())
+                .isEqualTo(FitStatus.COMPLETE);
+
+        waitForPhase(searchIds.getLast(), "queued");
+        source.unblockTables();
+        assertThat(searchIds)
+                .flatMap(this::waitForSearch)
+                .extracting(FitRow::status)
+                .hasSize(300)
+                .containsOnly(FitStatus.COMPLETE);
+    }
+
+    @Test
+    void analysisCallsSelectTheRightRows() {
+        FittedModel model = waitForSearch(submitSearch("load", "(1,0,1)"))
+                .getFirst()
+                .result()
+                .model();
+        fixture.appendRows("load", 1000, 1499);
+        LocalSeries allRows = LocalSeriesSource.createSeries(1500);
+        Backtest backtest = new Backtest(10, 50, 0.8, 7);
+
+        assertThat(fits.forecast(1, 5, 0.9, true))
+                .isEqualTo(
+                        new Forecast(ColumnType.BIGINT, 1499, 1, Forecaster.forecastFromEnd(model, allRows, 5, 0.9)));
+        assertThat(fits.runBacktest(1, backtest)).isEqualTo(backtest.run(model, allRows, 1000));
+        assertThat(fits.computeResidualCorrelogram(1, 10))
+                .isEqualTo(Correlogram.ofResiduals(model, LocalSeriesSource.createSeries(1000), 10));
+        assertThat(fits.computeSeriesCorrelogram(SearchRequest.of(ADMINISTRATOR, "load", "value", "(0,1,0)"), 10))
+                .isEqualTo(Correlogram.ofSeries(allRows, Order.of(0, 1, 0), 10));
+        assertRefused(
+                ErrorCode.INVALID_SERIES, "needs 510 rows", () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0)));
+        assertThat(catalog.read().getOpenTransactions()).isEmpty();
+    }
+
+    private static SearchRequest createRequestWithOptions(int chunkRows) {
+        FitOptions options = new FitOptions(false, FitOptions.InitialValues.ZERO, FitOptions.Lagging.PLAIN, false);
+        return new SearchRequest(
+                ADMINISTRATOR,
+                "load",
+                "value",
+                "(1,0,0); (2,0,0)",
+                "request",
+                chunkRows,
+                new KeyRange(0, 500),
+                OnDuplicate.MAX,
+                OnGap.INTERPOLATE,
+                options);
+    }
+
+    private void createTable(String name, long rowCount) {
+        fixture.createTable(ADMINISTRATOR, name);
+        fixture.appendRows(name, 0, rowCount - 1);
+    }
+
+    private long submitSearch(String tableName, String orders) {
+        return fits.submitSearch(SearchRequest.of(ADMINISTRATOR, tableName, "value", orders));
+    }
+
+    private List<FitRow> waitForSearch(long searchId) {
+        return fits.waitForSearch(searchId, _ -> {});
+    }
+
+    private void waitForPhase(long searchId, String expectedPhase) {
+        await().atMost(TIMEOUT)
+                .until(() -> fits.getSearchFits(searchId).getFirst().phase(), expectedPhase::equals);
+    }
+}

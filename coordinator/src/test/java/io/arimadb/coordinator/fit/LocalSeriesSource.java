@@ -1,0 +1,156 @@
+package io.arimadb.coordinator.fit;
+
+import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.layout.SeriesRequest;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.coordinator.pass.PassReport;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.WrittenBlock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
+
+/** Serves every table as one fixed AR(1) series, whose keys are the row indexes, cut to the table's row count. */
+final class LocalSeriesSource implements SeriesSource {
+    static final String BLOCKED_PHASE = "waiting for workers: blocked by the test";
+
+    private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger openCount = new AtomicInteger();
+
+    static LocalSeries createSeries(long rowCount) {
+        Random random = new Random(1);
+        return LocalSeries.of(
+                DoubleStream.iterate(0, value -> 0.7 * value + random.nextGaussian())
+                        .limit(rowCount)
+                        .toArray(),
+                3);
+    }
+
+    /** Makes the table's passes wait, as they do for an unreachable block. */
+    void blockTable(String name) {
+        blockedTables.add(name);
+    }
+
+    void unblockTables() {
+        blockedTables.clear();
+    }
+
+    /** Returns the number of series and handles that are not closed. */
+    int getOpenCount() {
+        return openCount.get();
+    }
+
+    @Override
+    public TableSeries open(SeriesRequest request) {
+        long rowCount = request.snapshot().getBlocks().stream()
+                .mapToLong(BlockEntry::rowCount)
+                .sum();
+        if (rowCount == 0) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "timed out waiting for workers");
+        }
+        request.phaseListener().accept("fitting");
+        return new Series(
+                createSeries(Longs.min(rowCount - 1, 9_999, request.rowOptions().lastKey()) + 1), request, _ -> {});
+    }
+
+    @Override
+    public void close() {}
+
+    private final class Series implements TableSeries {
+        private final LocalSeries rows;
+        private final SeriesRequest request;
+        private final Consumer<PassReport> listener;
+
+        Series(LocalSeries rows, SeriesRequest request, Consumer<PassReport> listener) {
+            this.rows = rows;
+            this.request = request;
+            this.listener = listener;
+            openCount.incrementAndGet();
+        }
+
+        @Override
+        public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
+            while (blockedTables.contains(request.snapshot().name())) {
+                request.phaseListener().accept(BLOCKED_PHASE);
+                Blocking.sleep(Duration.ofMillis(20));
+            }
+            listener.accept(new PassReport(getChunkCount(), getRowCount(), 0, Duration.ZERO));
+            return rows.runTask(task, chunkInputs);
+        }
+
+        @Override
+        public TableSeries observe(Consumer<PassReport> reportListener) {
+            return new Series(rows, request, reportListener);
+        }
+
+        @Override
+        public List<WrittenBlock> writeOutputs(
+                ChunkTask task, List<double[]> chunkInputs, Supplier<BlockTarget> targetSupplier) {
+            throw new UnsupportedOperationException("a local series has no workers to write blocks");
+        }
+
+        @Override
+        public long getRowCount() {
+            return rows.getRowCount();
+        }
+
+        @Override
+        public int getChunkCount() {
+            return rows.getChunkCount();
+        }
+
+        @Override
+        public int getChunkRowCount(int chunkIndex) {
+            return rows.getChunkRowCount(chunkIndex);
+        }
+
+        @Override
+        public double[] readValues(long firstRowIndex, int count) {
+            return rows.readValues(firstRowIndex, count);
+        }
+
+        @Override
+        public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+            return computation.get();
+        }
+
+        @Override
+        public long getGapCount() {
+            return 0;
+        }
+
+        @Override
+        public long getBytesRedistributed() {
+            return 0;
+        }
+
+        @Override
+        public long getLastKey() {
+            return getRowCount() - 1;
+        }
+
+        @Override
+        public long getKeyStep() {
+            return 1;
+        }
+
+        @Override
+        public void close() {
+            openCount.decrementAndGet();
+        }
+    }
+}
