@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.cli.cluster.ClusterCommand;
 import io.arimadb.cli.fit.DemoCommand;
+import io.arimadb.cli.fit.FitCommand;
 import io.arimadb.cli.fit.ForecastCommand;
 import io.arimadb.cli.load.LoadCommand;
 import io.arimadb.cli.server.CertsCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             LoadCommand.class,
+            FitCommand.class,
             ForecastCommand.class,
             WorkerCommand.class,
             CertsCommand.class

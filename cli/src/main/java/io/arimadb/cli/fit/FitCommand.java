@@ -1,0 +1,55 @@
+package io.arimadb.cli.fit;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.ResultTable;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code arimadb fit}. */
+@Command(
+        name = "fit",
+        description = "Fits a list of orders to a series and prints the ranked models. Fails if no order completes.")
+public final class FitCommand implements Callable<Integer> {
+    @Mixin
+    SearchOptions search;
+
+    @Option(
+            names = "--sequential",
+            description = "Reads the rows and fits them in this process, on one thread. Stores nothing.")
+    boolean sequential;
+
+    @Option(names = "--json", description = "Prints the rows of arima_fits as a JSON array.")
+    boolean json;
+
+    @Mixin
+    ConnectionOptions connectionOptions;
+
+    @Override
+    public Integer call() throws SQLException, IOException {
+        try (Client client = connectionOptions.connect()) {
+            TableSchema schema = client.getSchema(search.table);
+            ResultTable fits = sequential
+                    ? SequentialSearch.run(
+                            client,
+                            schema,
+                            search.toSequentialRequest(
+                                    client.connection().getMetaData().getUserName(), schema))
+                    : Searches.runSearch(client, search.toSqlArguments(schema));
+            System.out.println(json ? fits.toJson() : Searches.formatRanking(fits));
+            for (Map<String, @Nullable Object> fit : fits.rows()) {
+                if (fit.get("error") != null) {
+                    System.err.println("arimadb: " + fit.get("model") + " failed: " + fit.get("error"));
+                }
+            }
+            return fits.getColumn("status", String.class).contains("complete") ? 0 : 1;
+        }
+    }
+}

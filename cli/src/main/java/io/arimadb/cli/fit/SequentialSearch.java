@@ -1,0 +1,120 @@
+package io.arimadb.cli.fit;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ResultTable;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.fit.FitResult;
+import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.fit.FitStatus;
+import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.RowOptions;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.sql.view.FitColumns;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The single-machine fit with which distributed fits are compared. */
+final class SequentialSearch {
+    /** Columns of {@code arima_fits} that only a stored fit has. */
+    private static final List<String> CATALOG_COLUMNS = List.of("fit_id", "search_id", "snapshot_version");
+
+    private record Outcome(
+            Order order,
+            @Nullable FitResult result,
+            @Nullable ArimadbException failure,
+            Instant finishedAt) {}
+
+    private final SearchRequest request;
+    private final ColumnType timeType;
+    private final Instant submittedAt = Instant.now();
+    private final Map<RowOptions, Readings.Series> seriesByOptions = new HashMap<>();
+
+    private SequentialSearch(SearchRequest request, ColumnType timeType) {
+        this.request = request;
+        this.timeType = timeType;
+    }
+
+    /** Returns rows of {@code arima_fits}. */
+    static ResultTable run(Client client, TableSchema schema, SearchRequest request) throws SQLException, IOException {
+        List<Order> orders = OrderList.parse(request.orders());
+        SequentialSearch search =
+                new SequentialSearch(request, schema.getTimeColumn().type());
+        Readings readings = SeriesReader.readSortedReadings(client, schema, request);
+        List<Outcome> outcomes =
+                orders.stream().map(order -> search.fitOrder(readings, order)).toList();
+        List<FitResult> ranking = outcomes.stream()
+                .map(Outcome::result)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingDouble(result -> result.model().getRankScore()))
+                .toList();
+        return new ResultTable(outcomes.stream()
+                .map(outcome -> toColumns(search.createRow(outcome, ranking)))
+                .toList());
+    }
+
+    private Outcome fitOrder(Readings readings, Order order) {
+        try {
+            Readings.Series series = seriesByOptions.computeIfAbsent(
+                    request.getRowOptions(order), options -> readings.toSeries(options, timeType::formatKey));
+            FittedModel model =
+                    Estimator.fitSequential(MemorySegment.ofArray(series.values()), order, request.fitOptions());
+            return new Outcome(
+                    order,
+                    new FitResult(model, series.gapCount(), 1, 0, series.lastKey(), series.keyStep()),
+                    null,
+                    Instant.now());
+        } catch (ArimadbException e) {
+            return new Outcome(order, null, e, Instant.now());
+        }
+    }
+
+    private FitRow createRow(Outcome outcome, List<FitResult> ranking) {
+        ArimadbException failure = outcome.failure;
+        return new FitRow(
+                0,
+                0,
+                request,
+                outcome.order,
+                timeType,
+                0,
+                failure == null ? FitStatus.COMPLETE : FitStatus.FAILED,
+                null,
+                failure == null ? null : failure.getCode(),
+                failure == null ? null : failure.getMessage(),
+                outcome.result,
+                failure == null ? ranking.indexOf(outcome.result) + 1 : null,
+                submittedAt,
+                outcome.finishedAt);
+    }
+
+    private static Map<String, @Nullable Object> toColumns(FitRow fit) {
+        Map<String, @Nullable Object> row = new LinkedHashMap<>();
+        List<ResultColumn> columns = FitColumns.ROW_TYPE.getColumns();
+        for (int index = 0; index < columns.size(); index++) {
+            Object value = FitColumns.ROW_TYPE.getValue(fit, index);
+            row.put(
+                    columns.get(index).name(),
+                    value instanceof Instant ? PgType.TIMESTAMPTZ.formatText(value, ZoneOffset.UTC) : value);
+        }
+        CATALOG_COLUMNS.forEach(name -> row.put(name, null));
+        return row;
+    }
+}
