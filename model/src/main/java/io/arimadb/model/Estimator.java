@@ -17,6 +17,7 @@ import io.arimadb.model.summary.SeriesSummary;
 import io.arimadb.model.summary.StartingRule;
 import io.arimadb.model.summary.SummaryObjective;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -29,6 +30,12 @@ public final class Estimator {
 
     /** The zero start uses only the summary's mean, variance and last values. */
     private static final int ZERO_START_LAG_COUNT = 32;
+
+    /**
+     * A start at the summary's limit is far from the minimum, and a long path can amplify the summary's rounding error,
+     * which depends on the chunking. Rounding the start to this grid removes that error.
+     */
+    private static final double START_GRID = 0x1p-8;
 
     private final Order order;
     private final boolean includeMean;
@@ -80,13 +87,13 @@ public final class Estimator {
         listener.onPhase("iterating");
         double margin = 1.0 / summary.getRowCount();
         ParameterTransform transform = summary.createTransform(order, includeMean, new Region(margin, margin, 1));
-        RowObjective objective = new RowObjective(
-                rowsFactory, start.isPresent() ? new SummaryObjective(summary, order) : null, listener);
-        NewtonOptimizer.Result result = NewtonOptimizer.minimize(
-                objective,
-                transform,
-                start.map(transform::toPoint).orElse(new double[transform.getDimension()]),
-                MAX_STEP_COUNT);
+        SummaryObjective summaryObjective = new SummaryObjective(summary, order);
+        RowObjective objective = new RowObjective(rowsFactory, start.isPresent() ? summaryObjective : null, listener);
+        double[] startPoint = start.map(transform::toPoint).orElse(new double[transform.getDimension()]);
+        if (start.isPresent() && summaryObjective.isAtLimit(start.get())) {
+            Arrays.setAll(startPoint, i -> Math.rint(startPoint[i] / START_GRID) * START_GRID);
+        }
+        NewtonOptimizer.Result result = NewtonOptimizer.minimize(objective, transform, startPoint, MAX_STEP_COUNT);
         SeriesChecks.checkResidualVariation(
                 summary, order, result.sumOfSquares().value());
         checkConvergence(result);

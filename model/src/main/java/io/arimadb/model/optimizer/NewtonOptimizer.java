@@ -12,20 +12,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It stops on the size of the Newton step, never on the change in SSE, which rounding hides long before the
  * coefficients have seven digits.
+ *
+ * <p>A step follows a straight line either in the coordinates or in the coefficients, and a poor step switches between
+ * the two. The first suits a root that approaches the unit circle. The second suits an over-parameterized order: its
+ * valley of canceling AR and MA factors narrows with the row count, and is straight only in the coefficients.
  */
 public final class NewtonOptimizer {
     private static final double INITIAL_RADIUS = 0.5;
     private static final double MAX_RADIUS = 1;
     private static final double MIN_RADIUS = 1e-14;
+    private static final double MIN_TANGENT_LENGTH = 0.02;
+    private static final double GOOD_GAIN_RATIO = 0.75;
+    private static final double POOR_GAIN_RATIO = 0.25;
     private static final double MIN_GAIN_RATIO = 1e-4;
     private static final double RELATIVE_STEP_TOLERANCE = 1e-7;
     private static final double ABSOLUTE_STEP_TOLERANCE = 1e-13;
 
-    /** A predicted decrease below this is hidden by the rounding error of SSE. */
-    private static final double MIN_MEASURABLE_DECREASE = 1e-13;
+    /** The rounding error of the objective that summation causes. */
+    private static final double SUMMATION_ERROR = 1e-13;
 
-    /** The increase that is attributed to rounding when the predicted decrease is not measurable. */
-    private static final double MAX_ROUNDING_INCREASE = 5e-12;
+    /** The increase, in rounding errors, that is accepted when the predicted decrease is not measurable. */
+    private static final double MAX_ROUNDING_INCREASE = 50;
 
     /** The sum of squares as a function of the coefficients. */
     public interface Function {
@@ -40,7 +47,11 @@ public final class NewtonOptimizer {
             double[] point, double[] coefficients, Quadratic sumOfSquares, int stepCount, boolean converged) {}
 
     /** A step, with whether it is the unconstrained minimum in the free coordinates. */
-    private record Step(double[] vector, boolean isNewton) {}
+    private record Step(double[] vector, boolean isNewton) {
+        double getLength() {
+            return TrustRegion.computeNorm(vector);
+        }
+    }
 
     private final Function function;
     private final ParameterTransform transform;
@@ -50,6 +61,7 @@ public final class NewtonOptimizer {
     private Quadratic model;
     private double radius = INITIAL_RADIUS;
     private int stepCount;
+    private boolean stepsInCoefficients;
 
     private NewtonOptimizer(Function function, ParameterTransform transform, double[] start) {
         this.function = function;
@@ -57,7 +69,7 @@ public final class NewtonOptimizer {
         point = transform.clampToBox(start);
         coefficients = transform.toCoefficients(point);
         sumOfSquares = function.evaluate(coefficients);
-        model = transform.toLogObjective(point, sumOfSquares);
+        model = transform.toLogObjective(point, sumOfSquares, false);
         function.onAccept();
     }
 
@@ -77,23 +89,50 @@ public final class NewtonOptimizer {
             Step step = computeStep();
             double[] trialPoint = transform.clampToBox(MathArrays.ebeAdd(point, step.vector()));
             double predictedDecrease = -model.predictChange(MathArrays.ebeSubtract(trialPoint, point));
+            if (stepsInCoefficients) {
+                double[] onTangent = transform.followTangent(point, trialPoint);
+                if (MathArrays.distance(onTangent, trialPoint) > MathArrays.distance(point, trialPoint)) {
+                    rejectTangent(step);
+                    continue;
+                }
+                trialPoint = onTangent;
+            }
             double[] trialCoefficients = transform.toCoefficients(trialPoint);
             boolean negligible = step.isNewton() && isWithinTolerance(trialCoefficients);
             // Next to the unit circle, a step within the tolerance can still lower SSE measurably: take it if it does.
-            if (negligible && predictedDecrease < MIN_MEASURABLE_DECREASE) {
+            if (negligible && predictedDecrease < estimateRoundingError()) {
                 return true;
             }
             double gainRatio = predictedDecrease > 0 ? tryPoint(trialPoint, trialCoefficients, predictedDecrease) : 0;
             if (negligible && gainRatio <= MIN_GAIN_RATIO) {
                 return true;
             }
-            if (gainRatio < 0.25) {
-                radius = TrustRegion.computeNorm(step.vector()) / 4;
-            } else if (gainRatio > 0.75 && !step.isNewton()) {
-                radius = Math.min(2 * radius, MAX_RADIUS);
-            }
+            updateRadius(step, gainRatio);
+            updateModel(stepsInCoefficients ^ (gainRatio < POOR_GAIN_RATIO));
         }
         return false;
+    }
+
+    /** A long tangent has run into the unit circle; on a short one, the rounding of the conversion shows. */
+    private void rejectTangent(Step step) {
+        if (step.getLength() > MIN_TANGENT_LENGTH) {
+            radius = step.getLength() / 2;
+        } else {
+            updateModel(false);
+        }
+    }
+
+    private void updateRadius(Step step, double gainRatio) {
+        if (gainRatio < POOR_GAIN_RATIO) {
+            radius = step.getLength() / 4;
+        } else if (gainRatio > GOOD_GAIN_RATIO && !step.isNewton()) {
+            radius = Math.min(2 * radius, MAX_RADIUS);
+        }
+    }
+
+    private void updateModel(boolean inCoefficients) {
+        stepsInCoefficients = inCoefficients;
+        model = transform.toLogObjective(point, sumOfSquares, inCoefficients);
     }
 
     /** Solves the subproblem, freezing coordinates that the gradient or the step pushes out of the box. */
@@ -129,16 +168,29 @@ public final class NewtonOptimizer {
             return 0;
         }
         double decrease = 0.5 * StrictMath.log(sumOfSquares.value() / trial.value());
-        boolean hiddenByRounding = predictedDecrease < MIN_MEASURABLE_DECREASE && decrease > -MAX_ROUNDING_INCREASE;
+        double roundingError = estimateRoundingError();
+        boolean hiddenByRounding =
+                predictedDecrease < roundingError && decrease > -MAX_ROUNDING_INCREASE * roundingError;
         double gainRatio = hiddenByRounding ? 1 : decrease / predictedDecrease;
         if (gainRatio > MIN_GAIN_RATIO) {
             point = trialPoint;
             coefficients = trialCoefficients;
             sumOfSquares = trial;
-            model = transform.toLogObjective(point, trial);
             function.onAccept();
         }
         return gainRatio;
+    }
+
+    /** Adds the effect of rounding the coefficients, which dominates when the values dwarf the residuals. */
+    private double estimateRoundingError() {
+        double change = 0;
+        for (int i = 0; i < coefficients.length; i++) {
+            double spacing = Math.ulp(transform.getUnit(i));
+            change += spacing
+                    * (Math.abs(sumOfSquares.gradient()[i])
+                            + spacing * Math.abs(sumOfSquares.hessian()[i][i]));
+        }
+        return SUMMATION_ERROR + 4 * change / sumOfSquares.value();
     }
 
     private boolean leavesBox(int index, double direction) {

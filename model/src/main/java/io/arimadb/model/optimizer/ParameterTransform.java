@@ -120,17 +120,33 @@ public final class ParameterTransform {
         return point;
     }
 
-    /** Converts the expansion of the sum of squares in coefficients to that of {@code ln(SSE) / 2} in coordinates. */
-    Quadratic toLogObjective(double[] point, Quadratic sumOfSquares) {
+    /**
+     * Returns the point whose coefficients are those of {@code target} under the transform linearized at {@code point}.
+     * Coordinates of {@code target} that are at their bound stay there.
+     */
+    double[] followTangent(double[] point, double[] target) {
+        double[][] jacobian = computeJacobian(point, new double[point.length], new double[point.length][point.length]);
+        double[] coefficients = toCoefficients(point);
+        for (int i = 0; i < point.length; i++) {
+            for (int j = 0; j < point.length; j++) {
+                coefficients[j] += jacobian[i][j] * (target[i] - point[i]);
+            }
+        }
+        double[] result = toPoint(coefficients);
+        Arrays.setAll(result, i -> isAtBound(target, i) ? target[i] : result[i]);
+        return result;
+    }
+
+    /**
+     * Converts the expansion of the sum of squares in coefficients to that of {@code ln(SSE) / 2} in coordinates.
+     *
+     * @param linearized whether to omit the curvature of the transform, for steps that {@link #followTangent}
+     */
+    Quadratic toLogObjective(double[] point, Quadratic sumOfSquares, boolean linearized) {
         int dimension = point.length;
-        double[][] jacobian = new double[dimension][dimension];
         double[][] hessian = new double[dimension][dimension];
-        for (Polynomial polynomial : polynomials) {
-            differentiatePolynomial(point, polynomial, sumOfSquares.gradient(), jacobian, hessian);
-        }
-        if (meanIndex < dimension) {
-            jacobian[meanIndex][meanIndex] = scales[meanIndex];
-        }
+        double[][] jacobian =
+                computeJacobian(point, linearized ? new double[dimension] : sumOfSquares.gradient(), hessian);
         double factor = 0.5 / sumOfSquares.value();
         double[] gradient = multiply(jacobian, sumOfSquares.gradient(), factor);
         for (int i = 0; i < dimension; i++) {
@@ -144,9 +160,20 @@ public final class ParameterTransform {
     }
 
     /**
-     * Fills one polynomial's block of {@code jacobian} (a row per coordinate) and of {@code curvature}, the second
-     * derivatives of its coefficients weighted by {@code gradient}.
+     * Returns the derivatives of the coefficients, a row per coordinate, and fills {@code curvature} with their second
+     * derivatives weighted by {@code gradient}.
      */
+    private double[][] computeJacobian(double[] point, double[] gradient, double[][] curvature) {
+        double[][] jacobian = new double[point.length][point.length];
+        for (Polynomial polynomial : polynomials) {
+            differentiatePolynomial(point, polynomial, gradient, jacobian, curvature);
+        }
+        if (meanIndex < point.length) {
+            jacobian[meanIndex][meanIndex] = scales[meanIndex];
+        }
+        return jacobian;
+    }
+
     private void differentiatePolynomial(
             double[] point, Polynomial polynomial, double[] gradient, double[][] jacobian, double[][] curvature) {
         int offset = polynomial.offset();

@@ -68,19 +68,26 @@ public final class SummaryObjective implements NewtonOptimizer.Function {
         return summary.isWhole() || isAccurate(coefficients, summary.getLagCount());
     }
 
+    /** Returns whether an MA root is next to the limit of the region in which the summary locates minima. */
+    public boolean isAtLimit(double[] coefficients) {
+        return !summary.isWhole() && !decaysBeforeTaper(coefficients, 1.25 * USABLE_DECAY, summary.getLagCount());
+    }
+
     /** Returns the largest inverse MA root modulus at which the summary locates minima. */
     double getUsableRootRadius() {
         return summary.isWhole() ? 1 : getRootRadius(USABLE_DECAY, summary.getLagCount());
     }
 
     private boolean isAccurate(double[] coefficients, int lagCount) {
-        if (lagCount < 2 * (order.getArLag() + order.getMaLag())) {
-            return false;
-        }
+        return lagCount >= 2 * (order.getArLag() + order.getMaLag())
+                && decaysBeforeTaper(coefficients, ACCURATE_DECAY, lagCount);
+    }
+
+    private boolean decaysBeforeTaper(double[] coefficients, double decay, int lagCount) {
         for (Polynomial polynomial : order.getMaPolynomials()) {
             double[] negated = polynomial.copyFrom(coefficients);
             Arrays.setAll(negated, i -> -negated[i]);
-            double radius = getRootRadius(ACCURATE_DECAY * polynomial.period(), lagCount);
+            double radius = getRootRadius(decay * polynomial.period(), lagCount);
             if (!PartialAutocorrelations.hasInverseRootsWithin(negated, radius)) {
                 return false;
             }
