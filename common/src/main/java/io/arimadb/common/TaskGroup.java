@@ -3,12 +3,16 @@ package io.arimadb.common;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,19 @@ public final class TaskGroup<T> implements AutoCloseable {
             }
             return group.futures.stream().map(Future::resultNow).toList();
         }
+    }
+
+    /** As {@link #mapConcurrently(Collection, Function)}, in order and with at most {@code concurrency} calls at once. */
+    public static <I, T> List<T> mapConcurrently(List<I> inputs, int concurrency, Function<I, T> function) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        Map<Integer, T> results = new ConcurrentSkipListMap<>();
+        mapConcurrently(Collections.nCopies(Math.min(concurrency, inputs.size()), results), _ -> {
+            for (int i = nextIndex.getAndIncrement(); i < inputs.size(); i = nextIndex.getAndIncrement()) {
+                results.put(i, function.apply(inputs.get(i)));
+            }
+            return results;
+        });
+        return List.copyOf(results.values());
     }
 
     public void start(Callable<T> task) {

@@ -9,9 +9,14 @@ import io.arimadb.coordinator.layout.SeriesProvider;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
+import io.arimadb.coordinator.table.BlockClient;
+import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.coordinator.table.ReplicatedTables;
+import io.arimadb.coordinator.table.TableService;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerHealth;
 import io.grpc.BindableService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +28,7 @@ public final class Coordinator implements AutoCloseable {
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private final RaftCatalog catalog;
     private final HeartbeatMembership membership;
+    private final ReplicatedTables tables;
     private final CatalogFitService fits;
 
     private Coordinator(CoordinatorConfig config) {
@@ -35,6 +41,10 @@ public final class Coordinator implements AutoCloseable {
             WorkerDirectory workerDirectory = new WorkerDirectory(channels);
             membership = new HeartbeatMembership(catalog);
             services.add(new MembershipService(catalog, membership, workerDirectory));
+            BlockClient blockClient = new BlockClient(workerDirectory, membership, new WorkerHealth());
+            BlockPlacement placement = new BlockPlacement(catalog, membership, blockClient.health());
+            tables = new ReplicatedTables(catalog, blockClient, placement);
+            closeActions.push(tables::close);
             fits = new CatalogFitService(
                     catalog,
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
@@ -69,6 +79,10 @@ public final class Coordinator implements AutoCloseable {
 
     public Membership getMembership() {
         return membership;
+    }
+
+    public TableService getTables() {
+        return tables;
     }
 
     public FitService getFits() {

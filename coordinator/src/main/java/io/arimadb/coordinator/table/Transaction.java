@@ -55,6 +55,9 @@ public interface Transaction extends AutoCloseable {
     /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
     void addBlock(String tableName, WrittenBlock block);
 
+    /** Returns whether this transaction has changed the table. Makes no remote call. */
+    boolean hasWritten(String tableName);
+
     /** Returns the tables as of now, with this transaction's writes. One statement uses one view. */
     ReadView openView();
 

@@ -1,7 +1,9 @@
 package io.arimadb.rpc.block;
 
+import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.KeyRangeMessage;
+import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
@@ -31,6 +33,19 @@ public final class BlockMessages {
 
     public static KeyRange fromMessage(KeyRangeMessage message) {
         return new KeyRange(message.getFirstKey(), message.getLastKey());
+    }
+
+    public static SeriesSpec toSeriesSpec(SeriesSpecMessage message) {
+        return new SeriesSpec(
+                message.getRowCount(),
+                message.getArList(),
+                message.getD(),
+                message.getMaList(),
+                message.getMean(),
+                message.getNoiseScale(),
+                message.getSeed(),
+                message.getShuffle(),
+                message.getLoadShaped());
     }
 
     public static VisibleBlock toVisibleBlock(BlockId id, KeyRangeSet deletedKeys) {

@@ -10,7 +10,6 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
-import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.block.EncodedBlock;
 import java.util.List;
@@ -43,7 +42,7 @@ public final class BlockGenerator {
 
     /** Calls {@code listener} on the calling thread for each block, once it is durable. */
     public void generateBlocks(GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
-        SeriesSpec spec = toSeriesSpec(request.getSeries());
+        SeriesSpec spec = BlockMessages.toSeriesSpec(request.getSeries());
         SeriesPartitioner partitioner = new SeriesPartitioner(spec, executor);
         int groupSize = spec.shuffle() ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT);
         for (List<Integer> group : Lists.partition(
@@ -80,18 +79,5 @@ public final class BlockGenerator {
                 }
             }
         }
-    }
-
-    private static SeriesSpec toSeriesSpec(SeriesSpecMessage message) {
-        return new SeriesSpec(
-                message.getRowCount(),
-                message.getArList(),
-                message.getD(),
-                message.getMaList(),
-                message.getMean(),
-                message.getNoiseScale(),
-                message.getSeed(),
-                message.getShuffle(),
-                message.getLoadShaped());
     }
 }

@@ -1,0 +1,52 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.rpc.proto.BlockServiceGrpc.BlockServiceBlockingStub;
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.block.EncodedBlock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads and writes blocks on workers, avoiding those that are down or were recently late. */
+public record BlockClient(WorkerDirectory directory, Membership membership, WorkerHealth health) {
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(750);
+
+    BlockServiceBlockingStub getStub(int workerId) {
+        return BlockServiceGrpc.newBlockingStub(directory.getChannel(workerId));
+    }
+
+    /** Reads from whichever live replica answers first, starting with a random one. */
+    <T> T readReplica(List<Integer> replicas, Function<BlockServiceBlockingStub, T> method) {
+        List<Integer> liveReplicas = new ArrayList<>(replicas);
+        liveReplicas.removeIf(workerId -> !membership.isLive(workerId));
+        if (liveReplicas.isEmpty()) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE, "a block is unreachable: workers " + replicas + " are down");
+        }
+        Collections.shuffle(liveReplicas);
+        return health.callHedged(
+                liveReplicas,
+                HEDGE_DELAY,
+                workerId -> method.apply(getStub(workerId).withDeadlineAfter(READ_TIMEOUT)));
+    }
+
+    WrittenBlock writeBlock(EncodedBlock block, BlockTarget target) {
+        WrittenBlock written = new BlockWriter(directory).write(block, target);
+        target.getReplicaWorkerIdsList().stream()
+                .filter(workerId -> !written.getReplicaWorkerIdsList().contains(workerId))
+                .forEach(health::recordFailure);
+        written.getReplicaWorkerIdsList().forEach(health::recordSuccess);
+        return written;
+    }
+}

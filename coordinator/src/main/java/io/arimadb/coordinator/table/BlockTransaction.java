@@ -1,0 +1,219 @@
+package io.arimadb.coordinator.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.SeriesSpecMessage;
+import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.block.BlockEncoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects statements and the blocks that they write, and commits them as one catalog record. */
+final class BlockTransaction implements Transaction {
+    private final Catalog catalog;
+    private final BlockClient client;
+    private final BlockPlacement placement;
+    private final ReplicatedTables tables;
+    private final String user;
+    private final List<TableStatement> statements = new ArrayList<>();
+    /** For each table, the rows appended after its last statement in {@link #statements}. */
+    private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
+
+    private @Nullable Long transactionId;
+    private int blockCount;
+    private boolean isClosed;
+
+    BlockTransaction(
+            Catalog catalog, BlockClient client, BlockPlacement placement, ReplicatedTables tables, String user) {
+        this.catalog = catalog;
+        this.client = client;
+        this.placement = placement;
+        this.tables = tables;
+        this.user = user;
+    }
+
+    @Override
+    public synchronized void createTable(String tableName, TableSchema schema) {
+        statements.add(TableStatements.createTable(tableName, schema));
+        try {
+            previewStatements();
+        } catch (RuntimeException e) {
+            statements.removeLast();
+            throw e;
+        }
+    }
+
+    @Override
+    public synchronized void dropTable(String tableName) {
+        statements.add(TableStatements.dropTable(getPendingRows(tableName).flush()));
+        pendingByTable.remove(tableName);
+    }
+
+    @Override
+    public synchronized void truncateTable(String tableName) {
+        statements.add(TableStatements.truncateTable(getPendingRows(tableName).flush()));
+    }
+
+    @Override
+    public synchronized TableSchema getWritableSchema(String tableName) {
+        return getPendingRows(tableName).table.schema();
+    }
+
+    @Override
+    public synchronized void append(String tableName, RowBatch rows) {
+        getPendingRows(tableName).append(rows);
+    }
+
+    @Override
+    public synchronized long deleteRange(String tableName, KeyRange range) {
+        TableSnapshot table = getPendingRows(tableName).table;
+        try (ReadView view = openView()) {
+            long rowCount = view.aggregateRows(tableName, range, List.of()).rowCount();
+            statements.add(TableStatements.deleteRange(table, range));
+            return rowCount;
+        }
+    }
+
+    @Override
+    public void generateTable(String tableName, SeriesSpecMessage series, LongConsumer progressListener) {
+        createTable(tableName, TableGenerator.SCHEMA);
+        new TableGenerator(client, series, () -> reserveBlock(tableName))
+                .generateBlocks(progressListener)
+                .forEach(block -> addBlock(tableName, block));
+    }
+
+    @Override
+    public BlockTarget reserveBlock(String tableName) {
+        return placement.chooseTarget(createBlockId());
+    }
+
+    @Override
+    public synchronized void addBlock(String tableName, WrittenBlock block) {
+        if (block.getRowCount() > 0) {
+            getPendingRows(tableName).writes.add(Futures.immediateFuture(block));
+        }
+    }
+
+    @Override
+    public synchronized boolean hasWritten(String tableName) {
+        return pendingByTable.containsKey(tableName)
+                || statements.stream()
+                        .anyMatch(statement -> statement.getTableName().equals(tableName));
+    }
+
+    @Override
+    public synchronized ReadView openView() {
+        pendingByTable.values().forEach(PendingRows::flush);
+        return new SnapshotView(catalog, previewStatements(), client);
+    }
+
+    @Override
+    public synchronized void commit() {
+        checkState(!isClosed, "the transaction has ended");
+        pendingByTable.values().forEach(PendingRows::flush);
+        if (!statements.isEmpty() || transactionId != null) {
+            catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
+        }
+        isClosed = true;
+    }
+
+    /** If a commit's outcome is unknown, the log orders it against the abort, so exactly one of them takes effect. */
+    @Override
+    public synchronized void abort() {
+        if (!isClosed && transactionId != null) {
+            pendingByTable.values().forEach(pending -> pending.writes.forEach(write -> write.cancel(true)));
+            LoggedTransactions.abortInBackground(catalog, transactionId);
+        }
+        isClosed = true;
+    }
+
+    private CatalogState previewStatements() {
+        return catalog.read().previewStatements(user, statements);
+    }
+
+    private PendingRows getPendingRows(String tableName) {
+        return pendingByTable.computeIfAbsent(tableName, name -> {
+            CatalogState state = previewStatements();
+            state.checkOwner(user, state.getTable(name));
+            return new PendingRows(state.getTable(name));
+        });
+    }
+
+    private synchronized BlockId createBlockId() {
+        return new BlockId(getTransactionId(), blockCount++);
+    }
+
+    private long getTransactionId() {
+        checkState(!isClosed, "the transaction has ended");
+        if (transactionId == null) {
+            transactionId = LoggedTransactions.begin(catalog, List.of());
+        }
+        return transactionId;
+    }
+
+    private final class PendingRows {
+        /** Rows are appended in slices, so that a block of wide rows ends near its target size. */
+        private static final int SLICE_BYTES = 1 << 20;
+
+        final TableSnapshot table;
+        final RowBatch.Builder buffer;
+        final List<Future<WrittenBlock>> writes = new ArrayList<>();
+
+        PendingRows(TableSnapshot table) {
+            this.table = table;
+            this.buffer = RowBatch.builder(table.schema().getColumnTypes());
+        }
+
+        void append(RowBatch rows) {
+            long sliceRowCount = Math.max(1, (long) rows.getRowCount() * SLICE_BYTES / (rows.getByteSize() + 1));
+            for (int offset = 0; offset < rows.getRowCount(); ) {
+                int count = (int) Math.min(
+                        sliceRowCount,
+                        Math.min(rows.getRowCount() - offset, BlockEncoder.MAX_ROW_COUNT - buffer.getRowCount()));
+                buffer.appendRows(rows, offset, count);
+                offset += count;
+                if (buffer.getRowCount() == BlockEncoder.MAX_ROW_COUNT
+                        || buffer.getByteSize() >= BlockEncoder.TARGET_BYTE_SIZE) {
+                    cutBlock();
+                }
+            }
+        }
+
+        /** Waits until the rows are durable, makes them a statement, and returns their table. */
+        TableSnapshot flush() {
+            cutBlock();
+            if (!writes.isEmpty()) {
+                statements.add(TableStatements.appendBlocks(
+                        table, writes.stream().map(Blocking::await).toList()));
+                writes.clear();
+            }
+            return table;
+        }
+
+        private void cutBlock() {
+            writes.stream().filter(Future::isDone).forEach(Blocking::await);
+            if (buffer.getRowCount() > 0) {
+                writes.add(tables.startWrite(
+                        createBlockId(), buffer.build(), table.schema().timeColumnIndex()));
+            }
+        }
+    }
+}

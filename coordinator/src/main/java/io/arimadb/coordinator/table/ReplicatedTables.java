@@ -1,0 +1,63 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockEncoder;
+import io.arimadb.storage.block.EncodedBlock;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+
+/** Tables whose rows are in replicated blocks on the workers. */
+public final class ReplicatedTables implements TableService, AutoCloseable {
+    /** Rows being written take at most this part of the heap. Sorting and encoding need about three times as much. */
+    private static final int HEAP_DIVISOR = 16;
+
+    private static final int MAX_WRITE_BYTES_PER_CORE = 16 << 20;
+
+    private final Catalog catalog;
+    private final BlockClient client;
+    private final BlockPlacement placement;
+    private final FairExecutor encoder =
+            new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
+    private final int writeBudgetBytes = Math.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR,
+            1,
+            Math.clamp(encoder.getThreadCount(), 3, 64) * MAX_WRITE_BYTES_PER_CORE);
+    private final Semaphore writeBudget = new Semaphore(writeBudgetBytes, true);
+
+    public ReplicatedTables(Catalog catalog, BlockClient client, BlockPlacement placement) {
+        this.catalog = catalog;
+        this.client = client;
+        this.placement = placement;
+    }
+
+    @Override
+    public Transaction begin(String user) {
+        return new BlockTransaction(catalog, client, placement, this, user);
+    }
+
+    @Override
+    public void close() {
+        encoder.close();
+    }
+
+    /** Sorts, encodes and replicates {@code rows} in the background. Blocks while too many bytes are in flight. */
+    Future<WrittenBlock> startWrite(BlockId id, RowBatch rows, int keyColumnIndex) {
+        int byteCount = (int) Math.min(rows.getByteSize(), writeBudgetBytes);
+        Blocking.acquire(writeBudget, byteCount);
+        FutureTask<WrittenBlock> write = new FutureTask<>(() -> {
+            EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
+            return client.writeBlock(block, placement.chooseTarget(id));
+        });
+        Thread.startVirtualThread(() -> {
+            write.run();
+            writeBudget.release(byteCount);
+        });
+        return write;
+    }
+}

@@ -1,0 +1,94 @@
+package io.arimadb.coordinator.table;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.AggregateBlocksRequest;
+import io.arimadb.rpc.proto.BlockAggregate;
+import io.arimadb.rpc.proto.ColumnAggregate;
+import io.arimadb.storage.ColumnType;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/** Has the workers aggregate each block, and combines their results. */
+final class TableAggregator {
+    private static final int BLOCKS_PER_REQUEST = 8;
+    private static final int REQUESTS_PER_WORKER = 2;
+
+    private TableAggregator() {}
+
+    static Aggregates aggregateRows(TableReader reader, List<Integer> columnIndexes) {
+        List<List<BlockEntry>> groups = new ArrayList<>();
+        Multimaps.asMap(Multimaps.index(
+                        reader.listBlocks(),
+                        block -> Set.copyOf(reader.replicaFinder().apply(block.id()))))
+                .forEach((_, blocks) -> groups.addAll(Lists.partition(blocks, BLOCKS_PER_REQUEST)));
+        // Interleaves the replica sets, so that all workers are busy at once.
+        groups.sort(Comparator.comparing(blocks -> blocks.getFirst().id()));
+        int concurrency = REQUESTS_PER_WORKER
+                * Math.max(1, reader.client().membership().getLiveWorkers().size());
+        List<BlockAggregate> blocks =
+                TaskGroup.mapConcurrently(groups, concurrency, group -> aggregateBlocks(reader, group, columnIndexes))
+                        .stream()
+                        .flatMap(List::stream)
+                        .toList();
+        List<ColumnAggregates> columns = new ArrayList<>();
+        for (int columnIndex : columnIndexes) {
+            List<ColumnAggregate> parts = blocks.stream()
+                    .map(block -> block.getColumns(columns.size()))
+                    .filter(part -> part.getValueCount() > 0)
+                    .toList();
+            columns.add(combineParts(
+                    reader.table().schema().columns().get(columnIndex).type(), parts));
+        }
+        return new Aggregates(
+                blocks.stream().mapToLong(BlockAggregate::getRowCount).sum(), columns);
+    }
+
+    private static List<BlockAggregate> aggregateBlocks(
+            TableReader reader, List<BlockEntry> blocks, List<Integer> columnIndexes) {
+        AggregateBlocksRequest request = AggregateBlocksRequest.newBuilder()
+                .addAllBlocks(Lists.transform(blocks, reader.table()::toVisibleBlock))
+                .addAllColumnIndexes(columnIndexes)
+                .setRange(BlockMessages.toMessage(reader.range()))
+                .build();
+        return reader.client()
+                .readReplica(
+                        reader.replicaFinder().apply(blocks.getFirst().id()), stub -> stub.aggregateBlocks(request))
+                .getBlocksList();
+    }
+
+    private static ColumnAggregates combineParts(ColumnType type, List<ColumnAggregate> parts) {
+        long valueCount =
+                parts.stream().mapToLong(ColumnAggregate::getValueCount).sum();
+        if (valueCount == 0 || type.isStoredAsText()) {
+            return new ColumnAggregates(valueCount, null, null, null);
+        }
+        if (type.isFloatingPoint()) {
+            return new ColumnAggregates(
+                    valueCount,
+                    parts.stream().mapToDouble(ColumnAggregate::getDoubleSum).sum(),
+                    parts.stream()
+                            .map(ColumnAggregate::getDoubleMin)
+                            .min(Double::compare)
+                            .orElseThrow(),
+                    parts.stream()
+                            .map(ColumnAggregate::getDoubleMax)
+                            .max(Double::compare)
+                            .orElseThrow());
+        }
+        return new ColumnAggregates(
+                valueCount,
+                parts.stream()
+                        .map(part -> new BigInteger(part.getLongSum().toByteArray()))
+                        .reduce(BigInteger.ZERO, BigInteger::add),
+                parts.stream().mapToLong(ColumnAggregate::getLongMin).min().orElseThrow(),
+                parts.stream().mapToLong(ColumnAggregate::getLongMax).max().orElseThrow());
+    }
+}
