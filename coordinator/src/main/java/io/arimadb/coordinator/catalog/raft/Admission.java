@@ -140,7 +140,7 @@ final class Admission {
 
     private void admitVoter() throws IOException {
         history.recordAdmission();
-        history.saveChanges();
+
         stageStartNanos = nanoClock.getAsLong();
         stage = Stage.VOTING;
     }

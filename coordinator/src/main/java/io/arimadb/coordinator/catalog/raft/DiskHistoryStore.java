@@ -82,9 +82,15 @@ final class DiskHistoryStore {
         history.setCommitIndexes(coordinatorId, Math.max(history.getCommitIndexes(coordinatorId), commitIndex));
     }
 
-    synchronized void recordAdmission() {
-        ownBootCount = history.getBootCounts(coordinatorId) + 1;
-        history.setBootCounts(coordinatorId, ownBootCount);
+    /** Peers learn of the new boot only once it is saved, so that a crash here cannot make an intact disk outdated. */
+    void recordAdmission() throws IOException {
+        synchronized (this) {
+            ownBootCount = Math.max(ownBootCount, history.getBootCounts(coordinatorId)) + 1;
+        }
+        saveChanges();
+        synchronized (this) {
+            history.setBootCounts(coordinatorId, ownBootCount);
+        }
     }
 
     /** Returns whether a log that ends at {@code lastEntryIndex} lacks entries that this coordinator once committed. */
