@@ -2,19 +2,16 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.storage.CorruptDataException;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +35,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -90,33 +88,18 @@ final class RaftNode implements AutoCloseable {
                 handlerThreads);
     }
 
-    /** Opens the log. An unreadable one is set aside if there are peers to copy from, and is an error otherwise. */
     void openLog() throws IOException {
-        try {
-            startServer();
-        } catch (IOException | RuntimeException e) {
-            if (config.peers().size() == 1
-                    || Throwables.getCausalChain(e).stream().anyMatch(RaftNode::isSetupFailure)) {
-                throw e;
-            }
-            Path target = directory.resolve("raft.corrupt-" + System.currentTimeMillis());
-            LOGGER.warn(
-                    "Moving the unreadable catalog to {}: {}",
-                    target,
-                    Throwables.getRootCause(e).toString());
-            MessageFile.publishFile(directory.resolve("raft"), target);
-            startServer();
-        }
+        LogRecovery.openLog(directory.resolve("raft"), config.peers().size() > 1, this::startServer);
         admission.startSurvey();
     }
 
-    /** Ratis stops for good after a failed write, such as on a full disk. */
+    /** Ratis stops for good after a failed write, such as on a full disk, which may leave a torn entry. */
     void restartIfStopped() throws IOException {
         RaftServer.Division current = requireNonNull(division);
         if (!current.getInfo().isAlive()) {
             LOGGER.warn("Restarting the catalog's Raft server after a failure");
             current.getRaftServer().close();
-            startServer();
+            startServer(CorruptionPolicy.WARN_AND_RETURN, true);
         }
     }
 
@@ -223,14 +206,14 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    private void startServer() throws IOException {
+    private void startServer(CorruptionPolicy policy, boolean mustBeComplete) throws IOException {
         List<RaftPeer> members = IntStream.range(0, config.peers().size())
                 .mapToObj(id -> RaftPeer.newBuilder().setId(toPeerId(id)).build())
                 .toList();
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(toPeerId(config.coordinatorId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, members))
-                .setProperties(RaftSettings.createProperties(directory.resolve("raft")))
+                .setProperties(RaftSettings.createProperties(directory.resolve("raft"), policy))
                 .setParameters(transport.createParameters())
                 .setStateMachine(
                         new RaftStateMachine(directory.resolve("snapshot.tmp"), this::publishState, roleListener))
@@ -238,7 +221,9 @@ final class RaftNode implements AutoCloseable {
                 .build();
         try {
             server.start();
-            checkSingleLog(server.getDivision(GROUP_ID));
+            if (mustBeComplete) {
+                checkLogComplete(server.getDivision(GROUP_ID));
+            }
             division = server.getDivision(GROUP_ID);
         } catch (IOException | RuntimeException e) {
             server.close();
@@ -246,11 +231,10 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    /** A single coordinator needs no votes, so admission cannot keep it from leading with a truncated log. */
-    private void checkSingleLog(RaftServer.Division opened) {
+    private void checkLogComplete(RaftServer.Division opened) {
         long lastEntryIndex = getLastEntry(opened).getIndex();
-        if (config.peers().size() == 1 && history.hasLostEntries(lastEntryIndex)) {
-            throw new CorruptDataException("the log ends at index %d, but index %d was committed"
+        if (history.hasLostEntries(lastEntryIndex)) {
+            throw new CorruptDataException("the readable log ends at index %d, but index %d was committed"
                     .formatted(lastEntryIndex, history.getHistory().getCommitIndexes(0)));
         }
     }
@@ -275,13 +259,6 @@ final class RaftNode implements AutoCloseable {
         TermIndex snapshotEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
         TermIndex logEntry = division.getRaftLog().getLastEntryTermIndex();
         return logEntry == null || logEntry.getIndex() < snapshotEntry.getIndex() ? snapshotEntry : logEntry;
-    }
-
-    /** Returns whether {@code cause} points at the permissions or the release, and not at the files' content. */
-    private static boolean isSetupFailure(Throwable cause) {
-        return cause instanceof FileSystemException
-                || (cause instanceof ArimadbException failure
-                        && failure.getCode() == ErrorCode.UNSUPPORTED_FORMAT_VERSION);
     }
 
     private static RaftPeerId toPeerId(int coordinatorId) {

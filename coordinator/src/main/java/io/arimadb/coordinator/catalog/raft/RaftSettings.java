@@ -21,10 +21,12 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties createProperties(Path storageDirectory) {
+    static RaftProperties createProperties(
+            Path storageDirectory, RaftServerConfigKeys.Log.CorruptionPolicy corruptionPolicy) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
+        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, corruptionPolicy);
         configureElections(properties);
         configureLog(properties);
         return properties;

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,35 @@ class RejoinTest extends RaftCatalogTestBase {
         assertThat(read.join().findUser("acknowledged")).isPresent();
         cluster.stopNodes(0);
         assertUserExists("acknowledged", 1, 2);
+    }
+
+    @Test
+    void powerLossThatTearsTheLastEntryOnAllNodesLosesOnlyThatEntry() throws IOException {
+        startCluster(3);
+        createUser(0, "acknowledged");
+        Map<Path, byte[]> histories = new HashMap<>();
+        for (int id = 0; id < 3; id++) {
+            Path file = cluster.getDataDirectory(id).resolve("catalog/disk-history");
+            histories.put(file, Files.readAllBytes(file));
+        }
+        String tornName = "x".repeat(100_000);
+        createUser(0, tornName);
+        assertUserExists(tornName, 0, 1, 2);
+        cluster.stopNodes(0, 1, 2);
+        // Turns the disks back to the middle of the last write.
+        for (var history : histories.entrySet()) {
+            Files.write(history.getKey(), history.getValue());
+        }
+        for (int id = 0; id < 3; id++) {
+            Path segment = cluster.listFiles(id, "log_inprogress").getFirst();
+            byte[] content = Files.readAllBytes(segment);
+            Arrays.fill(content, Math.min(50_000, content.length), content.length, (byte) 0);
+            Files.write(segment, content);
+        }
+
+        cluster.startNodes(0, 1, 2);
+
+        assertUserExists("acknowledged", 0, 1, 2);
     }
 
     @Test
