@@ -39,3 +39,10 @@ Records are up to a second old, except that a new boot is saved as soon as a pee
 - The leader keeps the old match index of a wiped follower, so with no new writes it never sends the missing entries.
 - Any checksum failure discarded the log. But power loss can tear the last entry on every node at once, which would have
   left no intact majority. The log is now cut at the damage, and discarded only if that loses a recorded commit.
+
+## A full disk
+
+We assumed that Ratis stops when a write fails. With a 10-byte file size limit on a running process, it instead stayed up
+and refused all writes for good, and its "atomic" term file was renamed into place truncated. On a shared full disk, that
+would have hit all coordinators at once. A coordinator now restarts Ratis after a failed write, and replaces a truncated
+term file with a higher term.

@@ -6,10 +6,13 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.MessageFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Properties;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,27 @@ final class LogRecovery {
             }
             LOGGER.warn("The catalog is damaged: {}", Throwables.getRootCause(e).toString());
             repairLog(logDirectory, hasPeers, opener);
+        }
+    }
+
+    /**
+     * On a full disk, Ratis replaces the file of its term and vote with a truncated one. Any higher term is a safe
+     * substitute, and terms grow more slowly than the clock's milliseconds. It costs one election.
+     */
+    static void repairTermFile(Path groupDirectory, RaftPeerId ownId) throws IOException {
+        Path file = groupDirectory.resolve("current").resolve("raft-meta");
+        if (!Files.exists(file)) {
+            return;
+        }
+        Properties metadata = new Properties();
+        metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+        if (!metadata.containsKey("term") || !metadata.containsKey("votedFor")) {
+            Path temporaryFile = Files.writeString(
+                    file.resolveSibling("raft-meta.tmp"),
+                    "term=%s%nvotedFor=%s%n".formatted(System.currentTimeMillis(), ownId));
+            MessageFile.syncPath(temporaryFile);
+            MessageFile.publishFile(temporaryFile, file);
+            LOGGER.warn("Replaced the truncated term file {}", file);
         }
     }
 

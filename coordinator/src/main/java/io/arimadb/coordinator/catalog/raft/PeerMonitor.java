@@ -61,7 +61,7 @@ final class PeerMonitor implements AutoCloseable {
     }
 
     private void runRound() throws IOException {
-        node.restartIfStopped();
+        node.restartIfFailed();
         List<CoordinatorStatus> statuses = collectStatuses();
         CoordinatorStatus local = node.getStatus();
         node.getAdmission().updateStage(local, statuses);

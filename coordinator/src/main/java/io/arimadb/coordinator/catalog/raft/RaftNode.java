@@ -93,10 +93,10 @@ final class RaftNode implements AutoCloseable {
         admission.startSurvey();
     }
 
-    /** Ratis stops for good after a failed write, such as on a full disk, which may leave a torn entry. */
-    void restartIfStopped() throws IOException {
+    /** Ratis refuses all writes after one has failed, such as on a full disk. That write may have left a torn entry. */
+    void restartIfFailed() throws IOException {
         RaftServer.Division current = requireNonNull(division);
-        if (!current.getInfo().isAlive()) {
+        if (!current.getInfo().isAlive() || ((RaftStateMachine) current.getStateMachine()).hasLogFailed()) {
             LOGGER.warn("Restarting the catalog's Raft server after a failure");
             current.getRaftServer().close();
             startServer(CorruptionPolicy.WARN_AND_RETURN, true);
@@ -207,6 +207,8 @@ final class RaftNode implements AutoCloseable {
     }
 
     private void startServer(CorruptionPolicy policy, boolean mustBeComplete) throws IOException {
+        LogRecovery.repairTermFile(
+                directory.resolve("raft").resolve(GROUP_ID.getUuid().toString()), toPeerId(config.coordinatorId()));
         List<RaftPeer> members = IntStream.range(0, config.peers().size())
                 .mapToObj(id -> RaftPeer.newBuilder().setId(toPeerId(id)).build())
                 .toList();

@@ -52,6 +52,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
     private volatile CatalogState state = CatalogState.EMPTY;
+    private volatile boolean hasLogFailed;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<SingleFileSnapshotInfo> pendingSnapshot;
 
@@ -141,6 +142,15 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
         roleListener.run();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        hasLogFailed = true;
+    }
+
+    boolean hasLogFailed() {
+        return hasLogFailed;
     }
 
     @Override

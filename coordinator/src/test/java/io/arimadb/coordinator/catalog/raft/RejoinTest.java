@@ -93,6 +93,20 @@ class RejoinTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void fullDiskThatTruncatesEveryTermFileLosesNothing() throws IOException {
+        startCluster(3);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0, 1, 2);
+        for (int id = 0; id < 3; id++) {
+            Files.writeString(Collections.min(cluster.listFiles(id, "raft-meta")), "");
+        }
+
+        cluster.startNodes(0, 1, 2);
+
+        assertUserExists("acknowledged", 0, 1, 2);
+    }
+
+    @Test
     void intactMajorityRestartsWithoutTheLeader() throws IOException {
         startCluster(3);
         createUser(0, "acknowledged");
