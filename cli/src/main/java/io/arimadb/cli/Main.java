@@ -8,6 +8,7 @@ import io.arimadb.cli.fit.FitCommand;
 import io.arimadb.cli.fit.ForecastCommand;
 import io.arimadb.cli.load.LoadCommand;
 import io.arimadb.cli.server.CertsCommand;
+import io.arimadb.cli.server.CoordinatorCommand;
 import io.arimadb.cli.server.WorkerCommand;
 import io.arimadb.common.ArimadbException;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             FitCommand.class,
             ForecastCommand.class,
+            CoordinatorCommand.class,
             WorkerCommand.class,
             CertsCommand.class
         })

@@ -1,7 +1,9 @@
 package io.arimadb.sql;
 
+import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.table.TableService;
+import io.arimadb.sql.query.DuckDbQueryEngine;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.session.Backend;
 import io.arimadb.sql.wire.ConnectionListener;
@@ -25,6 +27,10 @@ public final class SqlServer implements AutoCloseable {
             backend.close();
             throw e;
         }
+    }
+
+    public static SqlServer start(Coordinator coordinator, SqlServerConfig config) {
+        return start(coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator), config);
     }
 
     public int getPort() {

@@ -30,7 +30,7 @@ final class HeaderDetector {
         List<Row> candidates = rows.stream()
                 .takeWhile(row -> !isDataRow(row, valueColumns))
                 .filter(row -> countNames(row) >= Math.min(2, width)
-                        && row.cells().stream().noneMatch(HeaderDetector::isValue))
+                        && !row.hasValues())
                 .toList();
         long maxNameCount = Math.min(
                 width,
@@ -62,11 +62,11 @@ final class HeaderDetector {
 
     private static boolean isValueColumn(List<Row> rows, int column) {
         List<Row> rowsWithValues = rows.stream()
-                .filter(row -> row.cells().stream().anyMatch(HeaderDetector::isValue))
+                .filter(Row::hasValues)
                 .toList();
         return 2
                         * rowsWithValues.stream()
-                                .filter(row -> isValue(row.getCell(column)))
+                                .filter(row -> row.hasValue(column))
                                 .count()
                 > rowsWithValues.size();
     }
@@ -74,15 +74,11 @@ final class HeaderDetector {
     /** Tests one column only, so that a row with an invalid or missing reading is never skipped as a title. */
     private static boolean isDataRow(Row row, int[] valueColumns) {
         return valueColumns.length > 0
-                && isValue(row.getCell(valueColumns[0]))
+                && row.hasValue(valueColumns[0])
                 && row.cells().size() >= valueColumns.length;
     }
 
     private static long countNames(Row row) {
         return row.cells().stream().filter(cell -> !cell.isEmpty()).count();
-    }
-
-    private static boolean isValue(String cell) {
-        return DecimalSeparator.isNumber(cell) || DateSpellings.findType(cell).isPresent();
     }
 }

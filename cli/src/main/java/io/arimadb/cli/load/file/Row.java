@@ -1,5 +1,8 @@
 package io.arimadb.cli.load.file;
 
+import io.arimadb.cli.load.text.DateSpellings;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import java.util.stream.IntStream;
 import java.util.List;
 
 /**
@@ -11,6 +14,15 @@ public record Row(long number, List<String> cells) {
     /** Returns an empty string past the last cell. */
     public String getCell(int index) {
         return index < cells.size() ? cells.get(index) : "";
+    }
+
+    /** Returns whether a cell holds a number or a date, as opposed to a label. */
+    boolean hasValue(int index) {
+        return DecimalSeparator.isNumber(getCell(index)) || DateSpellings.findType(getCell(index)).isPresent();
+    }
+
+    public boolean hasValues() {
+        return IntStream.range(0, cells.size()).anyMatch(this::hasValue);
     }
 
     /** Returns the number of cells up to the last one that is not empty. */

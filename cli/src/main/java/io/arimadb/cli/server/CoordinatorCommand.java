@@ -1,0 +1,160 @@
+package io.arimadb.cli.server;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.arimadb.cli.client.Addresses;
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.sql.SqlServer;
+import io.arimadb.sql.SqlServerConfig;
+import io.arimadb.sql.auth.ScramVerifier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code arimadb coordinator}. */
+@Command(name = "coordinator", description = "Runs one coordinator in the foreground.")
+public final class CoordinatorCommand implements Callable<Integer> {
+    private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
+
+    @Mixin
+    NodeOptions node;
+
+    @Option(
+            names = "--index",
+            required = true,
+            paramLabel = "N",
+            description = "This coordinator's position in --coordinators, counted from 0.")
+    int index;
+
+    @Option(
+            names = "--password-file",
+            required = true,
+            paramLabel = "FILE",
+            description = "Holds the password that the administrator arimadb gets when the cluster is created.")
+    Path passwordFile;
+
+    @Option(
+            names = "--replication-factor",
+            paramLabel = "N",
+            description = "Copies of each block; fixed when the cluster is created (default: ${DEFAULT-VALUE}).")
+    int replicationFactor = 3;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "For SQL clients (default: ${DEFAULT-VALUE}).")
+    int sqlPort = Endpoint.DEFAULT_PORT;
+
+    @Option(
+            names = "--rpc-port",
+            paramLabel = "PORT",
+            description = "For other nodes (default: this coordinator's port in --coordinators).")
+    @Nullable
+    Integer rpcPort;
+
+    @Option(
+            names = "--raft-port",
+            paramLabel = "PORT",
+            description = "For the catalog's replication (default: ${DEFAULT-VALUE}).")
+    int raftPort = 7401;
+
+    @Option(
+            names = "--http-port",
+            paramLabel = "PORT",
+            description = "For /metrics and /health (default: ${DEFAULT-VALUE}).")
+    int httpPort = 7402;
+
+    @Option(
+            names = "--raft-addresses",
+            split = ",",
+            paramLabel = "HOST[:PORT]",
+            description = "The Raft addresses of all coordinators (default: their hosts with --raft-port).")
+    List<String> raftAddresses = new ArrayList<>();
+
+    @Option(
+            names = "--fit-wait-timeout",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a fit waits for unreachable blocks or for capacity before it fails (default: ${DEFAULT-VALUE}).")
+    long fitWaitTimeoutSeconds = CoordinatorConfig.DEFAULT_FIT_WAIT_TIMEOUT.toSeconds();
+
+    @Override
+    public Integer call() throws Exception {
+        CoordinatorConfig config = createConfig();
+        return node.runNode(httpPort, () -> {
+            Coordinator coordinator = Coordinator.start(config);
+            SqlServer sqlServer =
+                    SqlServer.start(coordinator, new SqlServerConfig(config.bindHost(), sqlPort, config.tls()));
+            String description = "coordinator " + index + " with SQL on " + new NodeAddress(config.bindHost(), sqlPort);
+            return new NodeOptions.RunningNode(description, () -> checkHealth(coordinator), () -> {
+                try (coordinator) {
+                    sqlServer.close();
+                }
+            });
+        });
+    }
+
+    private CoordinatorConfig createConfig() throws IOException {
+        List<CoordinatorConfig.Peer> peers = getPeers();
+        if (index < 0 || index >= peers.size()) {
+            throw new InvalidInputException("--index must be between 0 and %d, but is %d", peers.size() - 1, index);
+        }
+        String password = Files.readString(passwordFile).lines().findFirst().orElse("");
+        if (password.isEmpty()) {
+            throw new InvalidInputException("the first line of --password-file %s is empty", passwordFile);
+        }
+        return new CoordinatorConfig(
+                node.dataDirectory,
+                index,
+                node.getBindHost(),
+                requireNonNullElse(rpcPort, peers.get(index).rpcAddress().port()),
+                raftPort,
+                peers,
+                replicationFactor,
+                ScramVerifier.createVerifier(password),
+                Duration.ofSeconds(fitWaitTimeoutSeconds),
+                node.getTlsFiles());
+    }
+
+    private List<CoordinatorConfig.Peer> getPeers() {
+        List<NodeAddress> rpcAddresses = node.getCoordinatorAddresses();
+        List<String> raftTexts = raftAddresses.isEmpty()
+                ? rpcAddresses.stream().map(NodeAddress::host).toList()
+                : raftAddresses;
+        if (raftTexts.size() != rpcAddresses.size()) {
+            throw new InvalidInputException(
+                    "--raft-addresses has %d entries, but --coordinators has %d",
+                    raftTexts.size(), rpcAddresses.size());
+        }
+        return IntStream.range(0, rpcAddresses.size())
+                .mapToObj(peer -> new CoordinatorConfig.Peer(
+                        rpcAddresses.get(peer), Addresses.parseAddress(raftTexts.get(peer), raftPort)))
+                .toList();
+    }
+
+    /** A coordinator is healthy if it can complete a linearizable read. */
+    private static Health checkHealth(Coordinator coordinator) {
+        try (TaskGroup<CatalogState> group = new TaskGroup<>()) {
+            group.start(coordinator.getCatalog()::read);
+            Future<CatalogState> read = group.pollFinished(HEALTH_TIMEOUT);
+            return read != null && read.state() == Future.State.SUCCESS
+                    ? new Health(
+                            Health.OK,
+                            coordinator.getMembership().getLiveWorkers().size())
+                    : Health.of("no quorum of coordinators");
+        }
+    }
+}
