@@ -1,10 +1,7 @@
 package io.arimadb.sql;
 
 import io.arimadb.coordinator.Coordinator;
-import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.coordinator.table.TableService;
 import io.arimadb.sql.query.DuckDbQueryEngine;
-import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.session.Backend;
 import io.arimadb.sql.wire.ConnectionListener;
 
@@ -18,19 +15,16 @@ public final class SqlServer implements AutoCloseable {
         this.listener = listener;
     }
 
-    /** Starts listening. Closing the server closes {@code engine}. */
-    public static SqlServer start(Catalog catalog, TableService tables, QueryEngine engine, SqlServerConfig config) {
-        Backend backend = Backend.create(catalog, tables, engine);
+    /** Starts listening.  */
+    public static SqlServer start(Coordinator coordinator, SqlServerConfig config) {
+        Backend backend =
+                Backend.create(coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator));
         try {
             return new SqlServer(backend, new ConnectionListener(config, backend));
         } catch (RuntimeException e) {
             backend.close();
             throw e;
         }
-    }
-
-    public static SqlServer start(Coordinator coordinator, SqlServerConfig config) {
-        return start(coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator), config);
     }
 
     public int getPort() {

@@ -46,7 +46,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
             for (int index = 0; index < row.size(); index++) {
                 assembler.appendValue(index, values.getValue(row.get(index)), values.getType(row.get(index)));
             }
-            assembler.endRow();
+            endRow(assembler, insert.tableName());
         }
         context.getTransaction().append(insert.tableName(), assembler.buildBatch());
         return formatTag(insert.rows().size());
@@ -74,14 +74,19 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
                     assembler.appendValue(
                             index, cursor.getValue(index), columns.get(index).type());
                 }
-                assembler.endRow();
-                if (++rowCount % BATCH_ROW_COUNT == 0) {
-                    context.getTransaction().append(tableName, assembler.buildBatch());
-                }
+                endRow(assembler, tableName);
+                rowCount++;
             }
         }
         context.getTransaction().append(tableName, assembler.buildBatch());
         return rowCount;
+    }
+
+    private void endRow(RowAssembler assembler, String tableName) {
+        assembler.endRow();
+        if (assembler.getRowCount() == BATCH_ROW_COUNT) {
+            context.getTransaction().append(tableName, assembler.buildBatch());
+        }
     }
 
     /** Without {@code columnNames}, the fields fill the leading columns. */

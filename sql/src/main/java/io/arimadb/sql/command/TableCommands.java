@@ -3,6 +3,7 @@ package io.arimadb.sql.command;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record TableCommands(QueryEngine engine, QueryContext context) {
     public String createTable(Statement.CreateTable create) {
         if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
-            context.getTransaction().createTable(create.tableName(), create.schema());
+            defineTable(create.tableName(), create.schema());
             create.notices().forEach(context::sendNotice);
         }
         return "CREATE TABLE";
@@ -35,7 +36,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     private String createTableAs(
             Statement.CreateTableAs create, PreparedQuery query, List<@Nullable Object> parameters) {
         if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
-            context.getTransaction().createTable(create.tableName(), deriveSchema(create, query.getColumns()));
+            defineTable(create.tableName(), deriveSchema(create, query.getColumns()));
             if (create.withData()) {
                 return "SELECT "
                         + new InsertCommands(engine, context)
@@ -43,6 +44,11 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
             }
         }
         return "CREATE TABLE AS";
+    }
+
+    private void defineTable(String tableName, TableSchema schema) {
+        PgCatalog.checkTableName(tableName);
+        context.getTransaction().createTable(tableName, schema);
     }
 
     private static TableSchema deriveSchema(Statement.CreateTableAs create, List<ResultColumn> queryColumns) {

@@ -39,7 +39,11 @@ public final class CopyLoader {
 
     /** Reads {@code input} to its end and returns the row count. An error names the first bad line. */
     public long loadRows(CopyInput input) {
-        byte[] bytes = new byte[BUFFER_BYTES];
+        // Unlisted columns take memory but no input, so a buffer shrinks with the share of listed columns.
+        int bufferSize = BUFFER_BYTES
+                / selection.schema().columns().size()
+                * selection.columnIndexes().size();
+        byte[] bytes = new byte[bufferSize];
         int length = 0;
         boolean isFirstBuffer = true;
         while (true) {
@@ -59,7 +63,7 @@ public final class CopyLoader {
                                 + " bytes, or has an unterminated quote"));
             }
             byte[] nextBytes = Arrays.copyOfRange(
-                    bytes, rowEnd, rowEnd + Math.clamp(2L * length, BUFFER_BYTES, SqlLimits.MAX_COPY_ROW_BYTES));
+                    bytes, rowEnd, rowEnd + Math.clamp(2L * length, bufferSize, SqlLimits.MAX_COPY_ROW_BYTES));
             if (rowEnd > 0) {
                 parseBuffer(bytes, rowEnd, isFirstBuffer);
                 isFirstBuffer = false;

@@ -124,6 +124,10 @@ public final class RowAssembler {
         rowCount++;
     }
 
+    public int getRowCount() {
+        return rowCount;
+    }
+
     /** Returns the completed rows and starts an empty batch. */
     public RowBatch buildBatch() {
         RowBatch batch = new RowBatch(List.of(vectors), rowCount);

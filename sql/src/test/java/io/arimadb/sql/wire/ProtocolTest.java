@@ -1,0 +1,188 @@
+package io.arimadb.sql.wire;
+
+import static io.arimadb.sql.wire.WireClient.encodeMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.arimadb.sql.ByteMutator;
+import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.SqlTestBase;
+import io.arimadb.sql.type.PgType;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ProtocolTest extends SqlTestBase {
+    private static final short ZERO = 0;
+    private static final short ONE = 1;
+    private static final byte[] BIND = encodeMessage('B', "", "", ZERO, ZERO, ZERO);
+    private static final byte[] EXECUTE = encodeMessage('E', "", 0);
+    private static final byte[] SYNC = encodeMessage('S');
+
+    private WireClient client;
+
+    @BeforeEach
+    void openClient() throws Exception {
+        client = WireClient.openSession();
+    }
+
+    @AfterEach
+    void closeClient() throws IOException {
+        client.close();
+    }
+
+    @Test
+    void reportsTheTransactionStatus() throws IOException {
+        assertThat(runQuery(" ; ")).containsExactly("I", "Z:I");
+        assertThat(runQuery("BEGIN; SELECT 1")).containsExactly("C:BEGIN", "T", "D", "C:SELECT 1", "Z:T");
+        assertThat(runQuery("SELECT $1::int")).containsExactly("E:42P02", "Z:E");
+        assertThat(runQuery("COMMIT")).containsExactly("C:ROLLBACK", "Z:I");
+        assertThat(runQuery("COMMIT")).containsExactly("N", "C:COMMIT", "Z:I");
+        assertThat(runQuery("SET application_name = 'a'")).containsExactly("C:SET", "S", "Z:I");
+    }
+
+    @Test
+    void suspendsAPortalAtItsRowLimitAndClosesItAtSync() throws IOException {
+        byte[] executeTwoRows = encodeMessage('E', "", 2);
+
+        assertThat(client.exchangeMessages(
+                        encodeParse("VALUES (1), (2), (3)"),
+                        encodeMessage('D', "S"),
+                        BIND,
+                        executeTwoRows,
+                        executeTwoRows,
+                        executeTwoRows,
+                        SYNC))
+                .containsExactly("1", "t", "T", "2", "D", "D", "s", "D", "C:SELECT 1", "C:SELECT 0", "Z:I");
+        assertThat(client.exchangeMessages(EXECUTE, SYNC)).containsExactly("E:34000", "Z:I");
+    }
+
+    @Test
+    void discardsMessagesAndWritesUntilSyncAfterAnError() throws Exception {
+        execute("CREATE TABLE t (ts bigint)");
+
+        assertThat(client.exchangeMessages(
+                        encodeParse("INSERT INTO t VALUES (1)"), BIND, EXECUTE, EXECUTE, BIND, EXECUTE, SYNC))
+                .containsExactly("1", "2", "C:INSERT 0 1", "E:55000", "Z:I");
+        assertThat(queryRows("TABLE t")).isEmpty();
+    }
+
+    @Test
+    void limitsAndDeallocatesPreparedStatements() throws IOException {
+        for (int index = 0; index <= SqlLimits.MAX_SESSION_OBJECT_COUNT; index++) {
+            client.sendBytes(encodeMessage('P', "s" + index, "BEGIN", ZERO));
+        }
+        byte[] parseFirst = encodeMessage('P', "s0", "BEGIN", ZERO);
+
+        assertThat(client.exchangeMessages(SYNC))
+                .hasSize(SqlLimits.MAX_SESSION_OBJECT_COUNT + 2)
+                .endsWith("1", "E:54000", "Z:I");
+        assertThat(client.exchangeMessages(parseFirst, SYNC)).containsExactly("E:42P05", "Z:I");
+        assertThat(client.exchangeMessages(encodeMessage('C', "Ss0"), parseFirst, SYNC))
+                .containsExactly("3", "1", "Z:I");
+        assertThat(runQuery("DEALLOCATE ALL; DEALLOCATE s0")).containsExactly("C:DEALLOCATE ALL", "E:26000", "Z:I");
+    }
+
+    @Test
+    void commitsACopyOnlyAfterCopyDone() throws Exception {
+        execute("CREATE TABLE t (ts bigint)");
+        byte[] startCopy = Bytes.concat(
+                encodeParse("COPY t FROM STDIN"), BIND, EXECUTE, SYNC, encodeMessage('d', "1\n".getBytes(UTF_8)));
+
+        assertThat(client.exchangeMessages(startCopy, encodeMessage('f', "reason"), SYNC))
+                .endsWith("G", "E:57014", "Z:I");
+        assertThat(client.exchangeMessages(startCopy, encodeMessage('c'), SYNC)).endsWith("G", "C:COPY 1", "Z:I");
+        client.sendBytes(startCopy);
+        client.shutdownOutput();
+        assertThat(client.readResponses()).endsWith("G");
+        assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void refusesAnOversizedMessageFromItsHeader() throws IOException {
+        assertThat(client.exchangeMessages(new byte[] {'Q'}, Ints.toByteArray(Integer.MAX_VALUE)))
+                .containsExactly("E:54000");
+    }
+
+    @Test
+    void refusesAnOversizedStatementAndKeepsTheSession() throws IOException {
+        assertThat(runQuery("SELECT 1" + " ".repeat(SqlLimits.MAX_STATEMENT_LENGTH)))
+                .containsExactly("E:54000", "Z:I");
+    }
+
+    @Test
+    void negotiatesTheProtocolVersion() throws IOException {
+        assertThat(runStartup(WireClient.encodeStartup(WireClient.PROTOCOL_3_0 + 2)))
+                .containsExactly("v", "R");
+        assertThat(runStartup(WireClient.encodeStartup(2 << 16))).containsExactly("E:0A000");
+    }
+
+    @Test
+    void neverOpensASessionForAMutatedHandshake() throws IOException {
+        byte[] handshake = Bytes.concat(
+                WireClient.encodeStartup(WireClient.PROTOCOL_3_0),
+                WireClient.encodeClientFirst(),
+                encodeMessage('Q', "SELECT 1"));
+        Random random = new Random(1);
+        Set<String> responses = new HashSet<>();
+        for (int index = 0; index < 500; index++) {
+            responses.addAll(runStartup(ByteMutator.mutateBytes(handshake, random)));
+        }
+
+        assertThat(responses).contains("R", "E:08P01", "E:54000").doesNotContain("K", "Z:I", "E:XX000");
+    }
+
+    /** Mutates one payload of a valid sequence at a time and keeps the framing, so that one session gets them all. */
+    @Test
+    void survivesMutatedMessages() throws Exception {
+        execute("CREATE TABLE t (ts bigint, value float8)");
+        List<byte[]> messages = List.of(
+                encodeMessage('P', "", "INSERT INTO t VALUES ($1, 1.5)", ONE, PgType.INT8.getOid()),
+                encodeMessage('D', "S"),
+                encodeMessage('B', "p", "", ONE, ONE, ONE, Long.BYTES, Longs.toByteArray(7), ONE, ONE),
+                encodeMessage('D', "Pp"),
+                encodeMessage('E', "p", 1),
+                encodeMessage('C', "Pp"));
+        Random random = new Random(1);
+        Set<String> responses = new HashSet<>();
+        for (int iteration = 0; iteration < 3000; iteration++) {
+            byte[][] sequence = messages.toArray(byte[][]::new);
+            int index = random.nextInt(sequence.length);
+            byte[] payload = Arrays.copyOfRange(sequence[index], 1 + Integer.BYTES, sequence[index].length);
+            sequence[index] = encodeMessage((char) sequence[index][0], ByteMutator.mutateBytes(payload, random));
+            assertThat(runQuery("ROLLBACK; BEGIN")).endsWith("Z:T");
+            responses.addAll(client.exchangeMessages(Bytes.concat(sequence), SYNC));
+        }
+
+        assertThat(responses)
+                .contains("C:INSERT 0 1", "E:08P01", "E:42601", "E:22021")
+                .doesNotContain("E:XX000");
+    }
+
+    private static byte[] encodeParse(String sql) {
+        return encodeMessage('P', "", sql, ZERO);
+    }
+
+    private List<String> runQuery(String sql) throws IOException {
+        return client.exchangeMessages(encodeMessage('Q', sql));
+    }
+
+    private static List<String> runStartup(byte[] bytes) throws IOException {
+        try (WireClient unauthenticated =
+                new WireClient(EmbeddedCluster.getShared().getPort())) {
+            unauthenticated.sendBytes(bytes);
+            unauthenticated.shutdownOutput();
+            return unauthenticated.readResponses();
+        }
+    }
+}
