@@ -136,6 +136,8 @@ public final class Session implements QueryContext, AutoCloseable {
     private void endTransaction(boolean commit) {
         portals.clear();
         if (transaction != null && commit) {
+            // A cancellation that has already arrived must not leave the outcome unknown.
+            Blocking.checkInterrupted();
             transaction.commit();
         } else if (transaction != null) {
             transaction.abort();
