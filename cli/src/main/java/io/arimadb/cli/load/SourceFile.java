@@ -134,10 +134,9 @@ record SourceFile(InputFile input, List<String> columnNames, LoadOptions options
     }
 
     InvalidInputException createCellError(Row row, int column, String problem) {
-        String hint =
-                row.equals(input.getSample().getFirst()) && !row.hasValues()
-                        ? ". If this line holds units, skip it with --data-line " + (row.number() + 1)
-                        : "";
+        String hint = row.equals(input.getSample().getFirst()) && !row.hasValues()
+                ? ". If this line holds units, skip it with --data-line " + (row.number() + 1)
+                : "";
         return createError(input.describeLocation(row), column, row.getCell(column), problem + hint);
     }
 

@@ -2,8 +2,6 @@ package io.arimadb.cli.load.file;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.cli.load.text.DateSpellings;
-import io.arimadb.cli.load.text.DecimalSeparator;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +27,7 @@ final class HeaderDetector {
                 .toArray();
         List<Row> candidates = rows.stream()
                 .takeWhile(row -> !isDataRow(row, valueColumns))
-                .filter(row -> countNames(row) >= Math.min(2, width)
-                        && !row.hasValues())
+                .filter(row -> countNames(row) >= Math.min(2, width) && !row.hasValues())
                 .toList();
         long maxNameCount = Math.min(
                 width,
@@ -61,14 +58,8 @@ final class HeaderDetector {
     }
 
     private static boolean isValueColumn(List<Row> rows, int column) {
-        List<Row> rowsWithValues = rows.stream()
-                .filter(Row::hasValues)
-                .toList();
-        return 2
-                        * rowsWithValues.stream()
-                                .filter(row -> row.hasValue(column))
-                                .count()
-                > rowsWithValues.size();
+        List<Row> rowsWithValues = rows.stream().filter(Row::hasValues).toList();
+        return 2 * rowsWithValues.stream().filter(row -> row.hasValue(column)).count() > rowsWithValues.size();
     }
 
     /** Tests one column only, so that a row with an invalid or missing reading is never skipped as a title. */

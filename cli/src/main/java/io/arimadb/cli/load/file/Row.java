@@ -2,8 +2,8 @@ package io.arimadb.cli.load.file;
 
 import io.arimadb.cli.load.text.DateSpellings;
 import io.arimadb.cli.load.text.DecimalSeparator;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A row of a file, as text. An empty cell is an empty string.
@@ -18,7 +18,8 @@ public record Row(long number, List<String> cells) {
 
     /** Returns whether a cell holds a number or a date, as opposed to a label. */
     boolean hasValue(int index) {
-        return DecimalSeparator.isNumber(getCell(index)) || DateSpellings.findType(getCell(index)).isPresent();
+        return DecimalSeparator.isNumber(getCell(index))
+                || DateSpellings.findType(getCell(index)).isPresent();
     }
 
     public boolean hasValues() {

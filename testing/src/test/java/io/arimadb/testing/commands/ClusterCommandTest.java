@@ -1,0 +1,68 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.gson.JsonObject;
+import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+    private static final Map<String, String> ENVIRONMENT =
+            Map.of("ARIMADB_JAVA_OPTIONS", "-Xmx1g -XX:ActiveProcessorCount=2");
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void destroyCluster() throws IOException {
+        LocalCluster.open(directory.resolve("my cluster")).destroy();
+    }
+
+    @Test
+    void startRestartsStoppedProcessesAndKeepsData() throws Exception {
+        runClusterCommand("start --port 0 --workers 1 --segments-per-worker 1").checkSuccess();
+        List<JsonObject> created = getStatus();
+        assertThat(created).extracting(node -> node.get("role").getAsString()).containsExactly("coordinator", "worker");
+        assertThat(created.getFirst().keySet()).contains("id", "pid", "running", "sql_port", "data_dir");
+        Path pgpass = directory.resolve("my cluster/pgpass");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(pgpass)))
+                .isEqualTo("rw-------");
+        Map<String, String> client = Map.of("PGPASSFILE", pgpass.toString());
+        String load = "load --table t --replace --port " + created.getFirst().get("sql_port");
+        Path file = Files.writeString(directory.resolve("t.csv"), "ts,v\n1,2\n2,3\n");
+        Arimadb.runCommand(client, load, file).checkSuccess();
+
+        ProcessHandle.of(created.get(1).get("pid").getAsLong()).orElseThrow().destroyForcibly();
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> !getStatus().get(1).get("running").getAsBoolean());
+        runClusterCommand("start --workers 2").checkSuccess();
+        assertThat(getStatus())
+                .hasSize(3)
+                .startsWith(created.getFirst())
+                .allMatch(node -> node.get("running").getAsBoolean());
+
+        runClusterCommand("stop").checkSuccess();
+        assertThat(getStatus()).noneMatch(node -> node.get("running").getAsBoolean());
+        runClusterCommand("start").checkSuccess();
+        assertThat(Arimadb.runCommand(client, load, file).checkSuccess()).contains("Deleted 2 rows");
+    }
+
+    private List<JsonObject> getStatus() throws IOException {
+        return Arimadb.parseRows(runClusterCommand("status --json"));
+    }
+
+    private Programs.Result runClusterCommand(String command) throws IOException {
+        return Arimadb.runCommand(ENVIRONMENT, "cluster " + command + " --data-dir", directory.resolve("my cluster"));
+    }
+}

@@ -1,0 +1,131 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.LaunchSettings;
+import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.rpc.TlsFiles;
+import io.arimadb.testing.Programs;
+import io.grpc.util.AdvancedTlsX509TrustManager;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Certificates, TLS and monitoring. Every process listens on loopback only. */
+class DeploymentTest {
+    private final List<Process> processes = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void killProcesses() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithoutCertificates() throws IOException {
+        Programs.Result result = Arimadb.runCommand(
+                Map.of(),
+                "worker --bind 0.0.0.0 --http-port 0 --rpc-port 0 --data-dir",
+                directory,
+                "--coordinators=127.0.0.1:"
+                        + reservePorts().getNodes().getFirst().getSpec().rpcPort());
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("--tls-dir", "certs create");
+    }
+
+    @Test
+    void createdCertificatesSecureClientsNodesAndMetrics() throws Exception {
+        String create = "certs create --hosts 127.0.0.1,localhost --tls-dir";
+        TlsFiles tls = new TlsFiles(directory.resolve("tls"));
+        Arimadb.runCommand(Map.of(), create, tls.directory()).checkSuccess();
+        assertThat(Arimadb.runCommand(Map.of(), create, tls.directory()).stderr())
+                .contains("already exists");
+
+        LocalCluster cluster = reservePorts();
+        NodeSpec coordinator = cluster.getNodes().getFirst().getSpec();
+        NodeSpec worker = cluster.getNodes().getLast().getSpec();
+        Path passwordFile = Files.writeString(directory.resolve("secret"), "pass word\n");
+        startNode(
+                coordinator,
+                coordinator,
+                "--index=0",
+                "--replication-factor=1",
+                "--password-file=" + passwordFile,
+                "--port=" + coordinator.sqlPort(),
+                "--raft-port=" + coordinator.raftPort());
+        startNode(worker, coordinator, "--memory-budget=256M", "--segments=1");
+        for (NodeSpec node : List.of(coordinator, worker)) {
+            await().atMost(Duration.ofMinutes(5))
+                    .ignoreExceptions()
+                    .until(() -> fetchPage(tls, node, "/health").contains("\"ok\""));
+            assertThat(fetchPage(tls, node, "/metrics")).contains("jvm_memory_used_bytes");
+        }
+
+        Path file = Files.writeString(directory.resolve("t.csv"), "ts,v\n1,2\n");
+        String load = "load --table t --port " + coordinator.sqlPort();
+        Map<String, String> verified = Map.of(
+                "PGPASSWORD",
+                "pass word",
+                "PGSSLMODE",
+                "verify-full",
+                "PGSSLROOTCERT",
+                tls.getCaCertificate().toString());
+        assertThat(Arimadb.runCommand(verified, load, file).checkSuccess()).contains("Loaded 1 rows");
+        assertThat(Arimadb.runCommand(Map.of("PGPASSWORD", "pass word", "PGSSLMODE", "disable"), load, file)
+                        .stderr())
+                .contains("TLS");
+    }
+
+    /** Configures a cluster for its ports alone. */
+    private LocalCluster reservePorts() throws IOException {
+        return LocalCluster.configure(directory, new ClusterOptions(0, 1, 1, null, null), LaunchSettings.DEFAULT, true);
+    }
+
+    private void startNode(NodeSpec node, NodeSpec coordinator, String... options) throws IOException {
+        List<String> command = Arimadb.buildCommand(
+                node.role().getName(),
+                "--data-dir=" + directory.resolve(node.getName()),
+                "--tls-dir=" + directory.resolve("tls"),
+                "--bind=127.0.0.1",
+                "--coordinators=127.0.0.1:" + coordinator.rpcPort(),
+                "--rpc-port=" + node.rpcPort(),
+                "--http-port=" + node.httpPort(),
+                "--parent-pid=" + ProcessHandle.current().pid());
+        command.addAll(List.of(options));
+        processes.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(node.getName() + ".log").toFile())
+                .start());
+    }
+
+    private static String fetchPage(TlsFiles tls, NodeSpec node, String path) throws Exception {
+        AdvancedTlsX509TrustManager trust =
+                AdvancedTlsX509TrustManager.newBuilder().build();
+        trust.updateTrustCredentials(tls.getCaCertificate().toFile());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, new TrustManager[] {trust}, null);
+        try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+            URI uri = URI.create("https://127.0.0.1:" + node.httpPort() + path);
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+                    .body();
+        }
+    }
+}

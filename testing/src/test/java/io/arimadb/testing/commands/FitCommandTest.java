@@ -1,0 +1,107 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.gson.JsonObject;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.Programs;
+import java.awt.Color;
+import java.awt.image.BufferedImage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import javax.imageio.ImageIO;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FitCommandTest {
+    private static final String FIT = "fit --table fit_command --value-column demand_mw ";
+    private static final Instant START = Instant.parse("2024-01-01T00:00:00Z");
+
+    @TempDir
+    static Path directory;
+
+    /** Loads 100 days of an hourly AR(1) series in random order, with one duplicate and one missing reading. */
+    @BeforeAll
+    static void loadSeries() throws IOException {
+        Random random = new Random(1);
+        List<String> lines = new ArrayList<>(List.of(START.plus(Duration.ofDays(9)) + ",100"));
+        double deviation = 0;
+        for (int hour = 0; hour < 2400; hour++) {
+            deviation = 0.7 * deviation + random.nextGaussian();
+            lines.add(START.plus(Duration.ofHours(hour)) + "," + (hour == 500 ? "" : 100 + deviation));
+        }
+        Collections.shuffle(lines, random);
+        lines.addFirst("Time,Demand MW");
+        runCommand("load --table fit_command", Files.write(directory.resolve("series.csv"), lines))
+                .checkSuccess();
+    }
+
+    @Test
+    void sequentialFitMatchesDistributedFit() throws IOException {
+        String command = FIT
+                + "--orders (1,0..1,0..1) --on-duplicate mean --on-gap interpolate --time-from 2024-01-02 --time-to 2024-03-01T12:00+02 --include-mean --json";
+        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command + " --chunk-rows 200 --lagging corrected"));
+        List<JsonObject> sequential = Arimadb.parseRows(runCommand(command + " --sequential"));
+
+        assertThat(distributed.getFirst().get("ar_params").getAsDouble()).isCloseTo(0.7, within(0.06));
+        assertThat(sequential).hasSize(4).zipSatisfy(distributed, (actual, expected) -> {
+            assertThat(actual.keySet()).containsExactlyElementsOf(expected.keySet());
+            for (String column : List.of("model", "status", "rank", "row_count", "gap_count")) {
+                assertThat(actual.get(column)).as(column).isEqualTo(expected.get(column));
+            }
+            for (String column : List.of("ar_params", "mean", "log_likelihood")) {
+                assertThat(actual.get(column).getAsDouble())
+                        .as(column)
+                        .isCloseTo(expected.get(column).getAsDouble(), withinPercentage(1e-4));
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--json", "--sequential"})
+    void failedSearchNamesCauseAndExitsWithError(String option) throws IOException {
+        Programs.Result result = runCommand(FIT + "--orders (1,0,0) " + option);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("duplicate", "2024-01-10 00:00:00");
+    }
+
+    @Test
+    void forecastContinuesSeriesAndDrawsChart() throws IOException {
+        runCommand(FIT + "--orders (1,0,0) --on-duplicate max --time-to 2024-03-01")
+                .checkSuccess();
+        String command = "forecast --table fit_command --steps 24 --json";
+        assertThat(Arimadb.parseRows(runCommand(command)).getFirst().get("time").getAsString())
+                .isEqualTo("2024-03-01 01:00:00+00");
+        List<JsonObject> steps = Arimadb.parseRows(runCommand(command + " --from-newest-rows"));
+        assertThat(steps.getLast().get("time").getAsString()).isEqualTo("2024-04-10 23:00:00+00");
+        assertThat(steps.getLast().get("forecast").getAsDouble()).isCloseTo(100, within(0.5));
+
+        assumeTrue(Programs.canRun("fc-match"), "the chart needs fonts");
+        Path chart = directory.resolve("chart.png");
+        runCommand(command + " --plot", chart).checkSuccess();
+        BufferedImage image = ImageIO.read(chart.toFile());
+        long bluePixelCount = IntStream.range(0, image.getHeight())
+                .mapToObj(y -> new Color(image.getRGB(image.getWidth() * 9 / 10, y)))
+                .filter(color -> color.getBlue() > color.getRed())
+                .count();
+        assertThat(bluePixelCount).as("height of the interval").isGreaterThan(image.getHeight() / 4);
+    }
+
+    private static Programs.Result runCommand(String command, Object... arguments) throws IOException {
+        return Arimadb.runCommand(ProcessCluster.getShared().getClientEnvironment(), command, arguments);
+    }
+}

@@ -1,0 +1,66 @@
+package io.arimadb.testing.commands;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadCommandTest {
+    private final ProcessCluster cluster = ProcessCluster.getShared();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void invalidRowCommitsNothing() throws Exception {
+        String rows =
+                IntStream.range(0, 200_000).mapToObj(index -> index + ",1.5\n").collect(joining());
+        Programs.Result result = loadFiles("--table load_atomic", "ts,v\n" + rows, "ts,v\n" + rows + "7,oops\n");
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr())
+                .contains("1.csv, line 200002, column \"v\", value \"oops\"")
+                .doesNotContain("\tat ");
+        try (Client client = new Client(cluster.connect())) {
+            assertThat(client.findSchema("load_atomic")).isEmpty();
+        }
+    }
+
+    @Test
+    void replaceOverwritesOnlyEachFilesTimeRange() throws Exception {
+        String header = "Start's Time;\"Load \"\"MW\"\"\"\n";
+        loadFiles(
+                        "--table load_replace",
+                        header + "2024-01-13 00:00+01;1\n2024-01-14 00:00+01;2\n2024-01-15 00:00+01;3\n",
+                        header + "2024-01-16 00:00+01;4\n2024-01-17 00:00+01;5\n")
+                .checkSuccess();
+        String output = loadFiles(
+                        "--table load_replace --replace --time-zone Europe/Berlin",
+                        header + "13.01.2024;1,5\n15.01.2024;3,5\n",
+                        header + "17.01.2024;5,5\n")
+                .checkSuccess();
+        assertThat(output).contains("Deleted 4 rows", "Loaded 3 rows");
+        try (Client client = new Client(cluster.connect())) {
+            assertThat(client.executeQuery("SELECT * FROM load_replace ORDER BY 1")
+                            .getColumn("Load \"MW\"", Double.class))
+                    .containsExactly(1.5, 3.5, 4.0, 5.5);
+        }
+    }
+
+    private Programs.Result loadFiles(String options, String... contents) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String content : contents) {
+            files.add(Files.writeString(directory.resolve(files.size() + ".csv"), content));
+        }
+        return Arimadb.runCommand(cluster.getClientEnvironment(), "load " + options, files.toArray());
+    }
+}
