@@ -1,0 +1,125 @@
+package io.arimadb.sql.query;
+
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import org.postgresql.PGConnection;
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueryExecutionTest extends SqlTestBase {
+    @Test
+    void bindsParametersOfDeclaredAndInferredTypes() throws SQLException {
+        execute("CREATE TABLE t (ts timestamp, site int); INSERT INTO t VALUES ('2020-01-01', 1), ('2020-01-02', 2), ('2020-01-03', 2)");
+        String[] labels = {"a,b", "\"q\" \\ '", "NULL", null, ""};
+        try (var statement = connection.prepareStatement("SELECT ts, ?, ?, ?, ? FROM t WHERE ts > ? AND site = ? AND site = ANY (?) ORDER BY ts LIMIT ?")) {
+            statement.setDouble(1, 0.1 + 0.2);
+            statement.setArray(2, connection.createArrayOf("text", labels));
+            statement.setNull(3, Types.INTEGER);
+            statement.setBytes(4, new byte[] {0, -1, '\\'});
+            statement.setObject(5, "2020-01-01", Types.OTHER);
+            statement.setObject(6, "2", Types.OTHER);
+            statement.setObject(7, new int[] {1, 2});
+            statement.setInt(8, 1);
+            // The driver switches to a named statement and binary results at the sixth execution.
+            for (int run = 0; run < 7; run++) {
+                ResultSet result = statement.executeQuery();
+                assertThat(result.next()).isTrue();
+                assertThat(result.getObject(1, LocalDateTime.class)).isEqualTo("2020-01-02T00:00");
+                assertThat(result.getDouble(2)).isEqualTo(0.1 + 0.2);
+                assertThat(result.getArray(3).getArray()).isEqualTo(labels);
+                assertThat(result.getObject(4)).isNull();
+                assertThat(result.getBytes(5)).containsExactly(0, -1, '\\');
+                assertThat(result.next()).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void recompilesAPreparedQueryAfterItsTableIsReplaced() throws SQLException {
+        execute("CREATE TABLE t (ts int, value float8); INSERT INTO t VALUES (1, 1.5)");
+        try (var statement = connection.prepareStatement("SELECT value FROM t")) {
+            for (int run = 0; run < 7; run++) {
+                statement.execute();
+            }
+            for (String valueType : List.of("float8", "text")) {
+                execute("DROP TABLE t; CREATE TABLE t (value " + valueType + ", ts int); INSERT INTO t VALUES ('2.5', 1)");
+                ResultSet result = statement.executeQuery();
+                assertThat(result.next()).isTrue();
+                assertThat(result.getString(1)).isEqualTo("2.5");
+            }
+        }
+    }
+
+    @Test
+    void scansManyChunksWithNulls() throws SQLException {
+        execute("CREATE TABLE t AS SELECT g AS ts, nullif(g % 3, 0)::float8 AS value, nullif(g % 5, 0)::text AS label FROM generate_series(1, 30000) g");
+        assertThat(queryRows("SELECT count(*) FROM t WHERE (value IS NULL) = (ts % 3 = 0) AND (label IS NULL) = (ts % 5 = 0)")).containsExactly("30000");
+        assertThat(queryRows("SELECT ts FROM t WHERE value > 0 ORDER BY ts")).map(Integer::valueOf).hasSize(20000).isSorted();
+    }
+
+    @Test
+    void streamsAResultLargerThanMemory() throws SQLException {
+        connection.setAutoCommit(false);
+        try (var statement = connection.createStatement()) {
+            statement.setFetchSize(10);
+            ResultSet result = statement.executeQuery("SELECT g * 2 FROM generate_series(1, 1000000000000) g");
+            for (long expected = 2; expected < 100; expected += 2) {
+                assertThat(result.next()).isTrue();
+                assertThat(result.getLong(1)).isEqualTo(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT sum(g) FROM generate_series(1, 1000000000000000) g", "SELECT pg_sleep(100000)"})
+    void cancelsARunningQuery(String sql) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            CompletableFuture<?> failure = CompletableFuture.runAsync(() -> assertSqlError("57014", () -> statement.execute(sql)));
+            await().atMost(Duration.ofMinutes(5)).until(() -> {
+                connection.unwrap(PGConnection.class).cancelQuery();
+                return failure.isDone();
+            });
+            assertThat(failure).isCompleted();
+        }
+    }
+
+    @Test
+    void refusesQueriesPastTheLimits() throws SQLException {
+        assertSqlError("53200", () -> execute("SELECT count(DISTINCT repeat('x', 50000) || g) FROM generate_series(1, 10000000) g"));
+        assertSqlError("54000", () -> execute("SELECT repeat('ab', 2000000000)"));
+        assertSqlError("54000", () -> execute("SELECT generate_series(1, 2000000000)"));
+        assertSqlError("54000", () -> execute("SELECT " + "(".repeat(10_000) + "1" + ")".repeat(10_000)));
+        assertSqlError("54000", () -> execute("SELECT " + "round(".repeat(30) + "1" + ")".repeat(30)));
+        assertSqlError("54000", () -> execute("SELECT 1" + " + 1".repeat(20_000)));
+        assertSqlError("54000", () -> execute("SELECT " + "NOT ".repeat(40_000) + "true"));
+        assertSqlError("54000", () -> execute("SELECT 1" + " UNION SELECT 1".repeat(15_000)));
+        assertThat(queryRows("SELECT 1")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT '{}'::jsonb", "SELECT ARRAY[[1], [2]]", "SELECT ROW(1, 2)", "SELECT 'a' SIMILAR TO 'a'", "SELECT 'a' COLLATE \"de_DE\"",
+            "SELECT * FROM arima_fits FOR UPDATE", "SELECT * FROM arima_fits TABLESAMPLE SYSTEM (1)", "SELECT 'infinity'::timestamp"})
+    void reportsUnsupportedFeatures(String sql) {
+        assertSqlError("0A000", () -> execute(sql)).hasMessageContaining("not supported");
+    }
+
+    @Test
+    void showsTheClusterInViews() throws SQLException {
+        execute("SELECT arima_generate('t', 100)");
+        assertThat(queryRows("SELECT time_column, stored_row_count FROM arimadb_tables WHERE table_name = 't'")).containsExactly("ts|100");
+        assertThat(queryRows("SELECT block_count FROM arimadb_replication WHERE table_name = 't'")).containsExactly("1");
+        assertThat(queryRows("SELECT segment_index, segment_count, memory_budget_bytes > 0 FROM arimadb_segments JOIN arimadb_workers USING (worker_id)"))
+                .containsExactlyInAnyOrder("0|2|t", "1|2|t");
+        assertThatThrownBy(() -> execute("SELECT arimadb_decommission_worker((SELECT worker_id FROM arimadb_workers))")).hasMessageContaining("replication");
+    }
+}
