@@ -5,6 +5,8 @@ import java.util.List;
 
 /** Runs SELECT, WITH, VALUES and TABLE statements. One thread-safe instance serves all sessions. */
 public interface QueryEngine extends AutoCloseable {
+    /** The stack that a calling thread needs, since the native parser recurses. Only the pages in use take memory. */
+    long THREAD_STACK_BYTES = 32 << 20;
     /**
      * Parses one statement and resolves its parameter and column types. This has no side effects.
      *

@@ -7,6 +7,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.auth.ServerTls;
 import io.arimadb.sql.protocol.ConnectionException;
+import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.session.Backend;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class ConnectionListener implements AutoCloseable {
     private final SessionRegistry sessions;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name("sql-session-", 1).daemon().factory());
+            Thread.ofPlatform().name("sql-session-", 1).stackSize(QueryEngine.THREAD_STACK_BYTES).daemon().factory());
     private final Thread acceptThread;
 
     /** Starts listening. */

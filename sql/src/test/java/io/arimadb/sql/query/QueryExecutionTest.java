@@ -3,11 +3,10 @@ package io.arimadb.sql.query;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
-import org.postgresql.PGConnection;
-import static org.awaitility.Awaitility.await;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 class QueryExecutionTest extends SqlTestBase {
     @Test
@@ -103,7 +103,8 @@ class QueryExecutionTest extends SqlTestBase {
         assertSqlError("54000", () -> execute("SELECT 1" + " + 1".repeat(20_000)));
         assertSqlError("54000", () -> execute("SELECT " + "NOT ".repeat(40_000) + "true"));
         assertSqlError("54000", () -> execute("SELECT 1" + " UNION SELECT 1".repeat(15_000)));
-        assertThat(queryRows("SELECT 1")).containsExactly("1");
+        assertSqlError("54000", () -> execute("SELECT 1 FROM pg_am" + ", pg_am".repeat(20_000)));
+assertThat(queryRows("SELECT 1")).containsExactly("1");
     }
 
     @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.syntax;
 
 import static java.util.Objects.requireNonNull;
-
 import com.google.gson.JsonParser;
+import com.google.gson.JsonSyntaxException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.RowCursor;
@@ -10,6 +10,7 @@ import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between SQL text and syntax trees with DuckDB's parser. */
 public final class SqlParser {
@@ -21,9 +22,10 @@ public final class SqlParser {
 
     /** Parses one query in PostgreSQL's syntax. */
     public Node parseQuery(String sql) {
-        Node result = new Node(JsonParser.parseString(
-                        callFunction("json_serialize_sql($1::VARCHAR)", TokenRewriter.rewriteStatement(sql)))
-                .getAsJsonObject());
+        Node result = readTree(callFunction("json_serialize_sql($1::VARCHAR)", TokenRewriter.rewriteStatement(sql)));
+        if (result.getText("error_message").startsWith("Max expression depth")) {
+            throw createDepthError(null);
+        }
         if (result.isTrue("error")) {
             ErrorCode code = result.getText("error_type").equals("parser")
                     ? ErrorCode.SYNTAX_ERROR
@@ -43,6 +45,19 @@ public final class SqlParser {
                 .setField("error", false)
                 .setField("statements", List.of(Node.create().setField("node", query)));
         return callFunction("json_deserialize_sql($1::VARCHAR::JSON)", statements.toString());
+    }
+
+    /** The JSON reader's nesting limit also bounds the recursion of every later pass over the tree. */
+    private static Node readTree(String json) {
+        try {
+            return new Node(JsonParser.parseString(json).getAsJsonObject());
+        } catch (JsonSyntaxException e) {
+            throw createDepthError(e);
+        }
+    }
+
+    private static ArimadbException createDepthError(@Nullable Throwable cause) {
+        return new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "the query's operators or subqueries are nested too deeply", cause);
     }
 
     private String callFunction(String call, String argument) {

@@ -17,9 +17,6 @@ import java.util.List;
  * lower-case identifiers, standard string literals and no comments.
  */
 final class TokenRewriter {
-    private static final int MAX_TOKEN_COUNT = 50_000;
-    private static final int MAX_NESTING_DEPTH = 50;
-
     /** Keywords of DuckDB that are ordinary identifiers in PostgreSQL. */
     private static final ImmutableSet<String> DUCKDB_KEYWORDS = ImmutableSet.copyOf(
             Splitter.on(' ')
@@ -38,23 +35,11 @@ final class TokenRewriter {
 
     static String rewriteStatement(String sql) {
         TokenRewriter rewriter = new TokenRewriter(Tokenizer.tokenize(sql));
-        rewriter.checkLimits();
+        QueryLimits.checkTokens(rewriter.tokens);
         while (rewriter.index < rewriter.tokens.size()) {
             rewriter.index += rewriter.rewriteTokens();
         }
         return String.join(" ", rewriter.output);
-    }
-
-    private void checkLimits() {
-        SqlLimits.checkLimit("the token count of a query", tokens.size(), MAX_TOKEN_COUNT);
-        int depth = 0;
-        for (Token token : tokens) {
-            if (token.isSymbol("(") || token.isSymbol("[") || token.isWord("case")) {
-                SqlLimits.checkLimit("the nesting depth of a query", ++depth, MAX_NESTING_DEPTH);
-            } else if (token.isSymbol(")") || token.isSymbol("]") || token.isWord("end")) {
-                depth = Math.max(0, depth - 1);
-            }
-        }
     }
 
     /** Rewrites the tokens at {@code index}, and returns how many it consumed. */
