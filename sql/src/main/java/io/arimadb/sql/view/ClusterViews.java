@@ -79,7 +79,7 @@ final class ClusterViews {
                     .withColumn("coordinator_id", PgType.INT4, CoordinatorRow::id)
                     .withColumn("address", PgType.TEXT, coordinator -> coordinator.address().toString())
                     .withColumn("role", PgType.TEXT, CoordinatorRow::role)
-                    .withColumn("is_local", PgType.BOOL, CoordinatorRow::isSelf)
+                    .withColumn("is_self", PgType.BOOL, CoordinatorRow::isSelf)
                     .withColumn("term", PgType.INT8, CoordinatorRow::term)
                     .withColumn("commit_index", PgType.INT8, CoordinatorRow::commitIndex),
             scope -> scope.getCoordinator().getCoordinators().stream());

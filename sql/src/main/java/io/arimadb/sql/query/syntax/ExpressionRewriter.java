@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.syntax;
 
+import com.google.common.collect.ImmutableMap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
@@ -19,6 +20,10 @@ public final class ExpressionRewriter {
 
     /** A macro repeats its arguments, so its expansion is exponential in the nesting depth. */
     private static final int MAX_MACRO_DEPTH = 8;
+
+    /** DuckDB's LIKE operators have no default escape character. */
+    private static final ImmutableMap<String, String> LIKE_FUNCTIONS = ImmutableMap.of(
+            "~~", "like_escape", "!~~", "not_like_escape", "~~*", "ilike_escape", "!~~*", "not_ilike_escape");
 
     private final IntFunction<PgType> parameterTypes;
 
@@ -48,17 +53,26 @@ public final class ExpressionRewriter {
             case "FUNCTION", "WINDOW" -> rewriteCall(node);
             case "CAST" -> CastRewriter.rewriteCast(node);
             case "COLUMN_REF" -> rewriteKeywordFunction(node);
-            case "PARAMETER" -> rewriteParameter(node);
+            case "OPERATOR" -> rewriteSubscript(node);
+case "PARAMETER" -> rewriteParameter(node);
             case "SUBQUERY" -> CastRewriter.rewriteArrayLiteralComparison(node);
             case "LAMBDA", "COLLATE" ->
                 throw new ArimadbException(
                         ErrorCode.FEATURE_NOT_SUPPORTED, "the operators -> and COLLATE are not supported");
             default -> {}
         }
-        if (node.getFunctionName().startsWith(PgCatalog.PREFIX)) {
+        if (node.getFunctionName().startsWith(PgCatalog.PREFIX) || BuiltInFunctions.isMacro(node)) {
             SqlLimits.checkLimit("the nesting depth of function calls and text casts", ++macroDepth, MAX_MACRO_DEPTH);
         }
         return macroDepth;
+    }
+
+    /** In DuckDB a negative subscript counts from the end, and 0 gives NULL. */
+    private static void rewriteSubscript(Node operator) {
+        List<Node> operands = operator.getNodes("children");
+        if (operator.hasType("ARRAY_EXTRACT") && operands.getLast().findLiteral("STRING").isEmpty()) {
+            operands.getLast().replaceWith(Nodes.createCall("greatest", List.of(operands.getLast(), Nodes.createLiteral("INTEGER", "0"))));
+        }
     }
 
     private void rewriteParameter(Node parameter) {
@@ -107,7 +121,7 @@ public final class ExpressionRewriter {
             call.replaceWith(createStartTime());
         } else if (isSystemSchema && (PgCatalog.hasFunction(name) || BuiltInFunctions.isCompatible(name))) {
             Nodes.renameFunction(call, PgCatalog.hasFunction(name) ? PgCatalog.PREFIX + name : name);
-            correctResultType(call, name, call.getArguments());
+            correctSemantics(call, name, call.getArguments());
         } else if (name.equals("regexp_full_match")) {
             throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "SIMILAR TO is not supported; use LIKE or ~");
         } else {
@@ -118,8 +132,11 @@ public final class ExpressionRewriter {
         }
     }
 
-    private static void correctResultType(Node call, String name, List<Node> arguments) {
-        if (name.equals("sum") && arguments.size() == 1) {
+    private static void correctSemantics(Node call, String name, List<Node> arguments) {
+        String likeFunction = LIKE_FUNCTIONS.get(name);
+        if (likeFunction != null && arguments.size() == 2) {
+            call.replaceWith(Nodes.createCall(likeFunction, List.of(arguments.get(0), arguments.get(1), Nodes.createString("\\"))));
+        } else if (name.equals("sum") && arguments.size() == 1) {
             // The macro's overload is selected by the argument's type, which the same aggregate with min has.
             Node typeWitness = call.copyTree();
             Nodes.renameFunction(typeWitness, "min");

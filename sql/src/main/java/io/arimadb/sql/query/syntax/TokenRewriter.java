@@ -59,6 +59,10 @@ final class TokenRewriter {
         if (matches(0, "for", "update") || matches(0, "for", "share") || (matches(0, "into") && !matches(-1, "as"))) {
             throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "SELECT INTO and row locks are not supported");
         }
+        if (matches(0, "regexp_matches", "(")) {
+            // DuckDB parses the operator ~ as its Boolean function of this name.
+            throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "regexp_matches is not supported; use ~");
+        }
         if (matches(0, "real") && (matches(-1, "::") || (matches(-1, "as") && (matches(1, ")") || matches(1, "["))))) {
             // DuckDB parses both real and float as FLOAT.
             output.add("float4");
