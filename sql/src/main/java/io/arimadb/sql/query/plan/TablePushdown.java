@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.ScanRequest.RowOrder;
@@ -130,8 +131,12 @@ final class TablePushdown {
     /** Replaces the aggregates by columns of an {@link AggregateSource}, if the workers can compute all of them. */
     private List<Aggregate> extractAggregates() {
         List<Node> calls = block.findInSelectList(BuiltInFunctions::isAggregate);
-        List<Aggregate> aggregates =
-                calls.stream().flatMap(call -> findAggregate(call).stream()).toList();
+        for (Node call : calls) {
+            if (call.isCallOf("count") && !call.isTrue("distinct") && Lists.transform(call.getArguments(), argument -> argument.findLiteral("INTEGER")).equals(List.of(Optional.of("1")))) {
+                Nodes.renameFunction(call.setField("arguments", List.of()), "count_star");
+            }
+        }
+List<Aggregate> aggregates = calls.stream().flatMap(call -> findAggregate(call).stream()).toList();
         int argumentCount =
                 calls.stream().mapToInt(call -> call.getArguments().size()).sum();
         int referenceCount = block.findInSelectList(
