@@ -51,6 +51,13 @@ final class SearchFunctions {
     }
 
     static long submitSearch(StatementScope scope, SearchRequest request) {
+        // A fit reads only committed rows. Silently omitting the session's own writes would look like a wrong model.
+        if (scope.getContext().getTransaction().hasWritten(request.tableName())) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "this transaction has changed table \"%s\", but a fit reads only committed rows; COMMIT first"
+                            .formatted(request.tableName()));
+        }
         return scope.getFits().submitSearch(request);
     }
 

@@ -63,16 +63,7 @@ final class ClusterViews {
                     .flatMap(worker -> Streams.mapWithIndex(
                             worker.segments().stream(), (usage, index) -> new Segment(worker, (int) index, usage))));
 
-    private static final View<TableReplication> REPLICATION = new View<>(
-            "arimadb_replication",
-            new RowType<TableReplication>()
-                    .withColumn("table_name", PgType.TEXT, TableReplication::tableName)
-                    .withColumn("block_count", PgType.INT4, TableReplication::blockCount)
-                    .withColumn("stored_bytes", PgType.INT8, TableReplication::byteCount)
-                    .withColumn(
-                            "under_replicated_block_count", PgType.INT4, TableReplication::underReplicatedBlockCount)
-                    .withColumn("unavailable_block_count", PgType.INT4, TableReplication::unavailableBlockCount),
-            scope -> scope.getCoordinator().getMaintenance().getReplicationHealth().stream());
+    
 
     private static final View<CoordinatorRow> COORDINATORS = new View<>("arimadb_coordinators",
             new RowType<CoordinatorRow>()
@@ -84,7 +75,7 @@ final class ClusterViews {
                     .withColumn("commit_index", PgType.INT8, CoordinatorRow::commitIndex),
             scope -> scope.getCoordinator().getCoordinators().stream());
 
-    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS,WORKERS, SEGMENTS, REPLICATION);
+    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS,WORKERS, SEGMENTS);
 
     private record Segment(WorkerStatus worker, int index, SegmentUsage usage) {}
 

@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
+import io.arimadb.sql.SqlTestBase;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

@@ -4,6 +4,7 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.sql.SqlTestBase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;

@@ -4,6 +4,7 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import io.arimadb.sql.SqlTestBase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;

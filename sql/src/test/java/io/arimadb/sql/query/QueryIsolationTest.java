@@ -3,6 +3,8 @@ package io.arimadb.sql.query;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlTestBase;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.token.SqlQuoting;
