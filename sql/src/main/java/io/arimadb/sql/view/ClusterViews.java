@@ -1,15 +1,14 @@
 package io.arimadb.sql.view;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Streams;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
-import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.type.PgType;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The views that operators read. */
@@ -60,22 +59,25 @@ final class ClusterViews {
                             PgType.INT8,
                             segment -> segment.usage().getDiskBudgetBytes()),
             scope -> listWorkers(scope)
-                    .flatMap(worker -> Streams.mapWithIndex(
-                            worker.segments().stream(), (usage, index) -> new Segment(worker, (int) index, usage))));
+                    .flatMap(worker -> IntStream.range(0, worker.segments().size())
+                            .mapToObj(index ->
+                                    new Segment(worker, index, worker.segments().get(index)))));
 
-    
-
-    private static final View<CoordinatorRow> COORDINATORS = new View<>("arimadb_coordinators",
+    private static final View<CoordinatorRow> COORDINATORS = new View<>(
+            "arimadb_coordinators",
             new RowType<CoordinatorRow>()
                     .withColumn("coordinator_id", PgType.INT4, CoordinatorRow::id)
-                    .withColumn("address", PgType.TEXT, coordinator -> coordinator.address().toString())
+                    .withColumn(
+                            "address",
+                            PgType.TEXT,
+                            coordinator -> coordinator.address().toString())
                     .withColumn("role", PgType.TEXT, CoordinatorRow::role)
                     .withColumn("is_self", PgType.BOOL, CoordinatorRow::isSelf)
                     .withColumn("term", PgType.INT8, CoordinatorRow::term)
                     .withColumn("commit_index", PgType.INT8, CoordinatorRow::commitIndex),
             scope -> scope.getCoordinator().getCoordinators().stream());
 
-    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS,WORKERS, SEGMENTS);
+    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS, WORKERS, SEGMENTS);
 
     private record Segment(WorkerStatus worker, int index, SegmentUsage usage) {}
 

@@ -44,8 +44,11 @@ public final class ConnectionListener implements AutoCloseable {
     private final ServerSocket serverSocket;
     private final SessionRegistry sessions;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-    private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name("sql-session-", 1).stackSize(QueryEngine.THREAD_STACK_BYTES).daemon().factory());
+    private final ExecutorService sessionThreads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform()
+            .name("sql-session-", 1)
+            .stackSize(QueryEngine.THREAD_STACK_BYTES)
+            .daemon()
+            .factory());
     private final Thread acceptThread;
 
     /** Starts listening. */

@@ -2,12 +2,15 @@
 
 -- Numbers
 
-CREATE MACRO postgres_cast_sum
-    (total, witness INTEGER) AS total::BIGINT,
-    (total, witness BIGINT) AS total::DECIMAL(38, 0),
-    (total, witness) AS total;
+-- Makes an integer a decimal, and leaves other numbers as they are.
+CREATE MACRO postgres_widen_integer(x) AS x + 0::DECIMAL(1, 0);
+-- DuckDB selects the first typed overload for any argument that contains an aggregate or window function.
+CREATE MACRO postgres_widen_bigint(x INTEGER) AS x, (x) AS postgres_widen_integer(x);
+-- Doubles round half to even, as a cast does.
 CREATE MACRO postgres_round
-    (x) AS CASE WHEN typeof(x) IN ('DOUBLE', 'FLOAT') THEN cast_to_type(round_even(x, 0), round(x)) ELSE round(x) END,
+    (x) AS cast_to_type(
+        CASE WHEN typeof(x) IN ('DOUBLE', 'FLOAT') AND abs(x) < 1e15 THEN x::BIGINT ELSE round(x) END,
+        round(postgres_widen_integer(x))),
     (x, digits) AS round(x, digits);
 CREATE MACRO postgres_div(x, y) AS ((x - x % y) / y)::DECIMAL(38, 0);
 CREATE MACRO postgres_regr_count(y, x) AS regr_count(y, x)::BIGINT;
@@ -67,22 +70,14 @@ CREATE MACRO postgres_date_part(field, x) AS CASE
     ELSE date_part(field, x)::DOUBLE END;
 CREATE MACRO postgres_extract(field, x) AS postgres_date_part(field, x);
 CREATE MACRO postgres_date_trunc
-    (field, x DATE) AS date_trunc(field, x::TIMESTAMPTZ),
     (field, x) AS date_trunc(field, x),
     (field, x, time_zone) AS timezone(time_zone, date_trunc(field, timezone(time_zone, x::TIMESTAMPTZ)));
 CREATE MACRO floor_mod(x, y) AS (x % y + y) % y;
 CREATE MACRO postgres_date_bin(stride, x, origin) AS
     x - to_microseconds(floor_mod(epoch_us(x) - epoch_us(cast_to_type(origin, x)), epoch_us(stride::INTERVAL)));
 CREATE MACRO postgres_to_timestamp(epoch_seconds) AS to_timestamp(epoch_seconds);
-CREATE MACRO postgres_to_char(x, template) AS strftime(x, list_reduce(list_transform(
-    regexp_extract_all(template, 'YYYY|IYYY|HH24|HH12|DDD|Mon|"[^"]*"|[A-Za-z]{1,2}|[^A-Za-z"]+'),
-    lambda field: coalesce(
-        MAP {'YYYY': '%Y', 'YY': '%y', 'MM': '%m', 'Mon': '%b', 'DD': '%d', 'DDD': '%j', 'Dy': '%a', 'IYYY': '%G',
-            'IW': '%V', 'ID': '%u', 'HH24': '%H', 'HH12': '%I', 'HH': '%I', 'MI': '%M', 'SS': '%S', 'MS': '%g',
-            'US': '%f', 'AM': '%p', 'PM': '%p'}[field],
-        CASE WHEN regexp_matches(field, '^[A-Za-z]') THEN error('to_char does not support the template ' || template)
-            ELSE replace(trim(field, '"'), '%', '%%') END)),
-    lambda formatted, field: formatted || field));
+-- The template is translated to a format before the call.
+CREATE MACRO postgres_to_char(x, time_format) AS strftime(x, time_format);
 CREATE MACRO postgres_pg_sleep(duration) AS coalesce(sleep_ms((duration * 1000)::BIGINT)::VARCHAR, '');
 
 -- Arrays and series

@@ -67,7 +67,8 @@ CREATE VIEW "pg_catalog.pg_database" AS
         NULL::VARCHAR AS daticulocale, NULL::VARCHAR[] AS datacl;
 
 CREATE VIEW "pg_catalog.pg_settings" AS
-    SELECT setting_name AS name, setting_value AS setting FROM arimadb_scan('settings');
+    SELECT setting_name AS name, setting_value AS setting FROM arimadb_scan('settings')
+    UNION VALUES ('max_index_keys', '32');
 
 CREATE VIEW "pg_catalog.pg_tables" AS
     SELECT 'public' AS schemaname, relation_name AS tablename, owner_name AS tableowner, NULL::VARCHAR AS tablespace,

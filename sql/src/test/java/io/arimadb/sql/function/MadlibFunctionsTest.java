@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.arimadb.sql.SqlTestBase;
 import java.sql.SQLException;
 import java.util.List;
@@ -21,43 +22,68 @@ class MadlibFunctionsTest extends SqlTestBase {
     }
 
     private List<String> listColumns(String tableName) throws SQLException {
-        return queryRows("SELECT column_name FROM information_schema.columns WHERE table_name = '" + tableName + "' ORDER BY ordinal_position");
+        return queryRows("SELECT column_name FROM information_schema.columns WHERE table_name = '" + tableName
+                + "' ORDER BY ordinal_position");
     }
 
     @Test
     void writesMadlibsTablesWithItsDefaults() throws SQLException {
-        assertThat(queryRows("SELECT madlib.arima_train('public.T', 'u', 'ts', '\"value\"')")).containsExactly("");
-        String fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,1,1)', initial_values => 'zero')").getFirst();
+        assertThat(queryRows("SELECT madlib.arima_train('public.T', 'u', 'ts', '\"value\"')"))
+                .containsExactly("");
+        String fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,1,1)', initial_values => 'zero')")
+                .getFirst();
 
         assertThat(listColumns("u")).containsExactly("ar_params", "ar_std_errors", "ma_params", "ma_std_errors");
-        assertThat(queryRows("TABLE u")).isEqualTo(queryRows("SELECT ar_params, ar_std_errors, ma_params, ma_std_errors FROM arima_fits WHERE fit_id = " + fitId));
-        assertThat(listColumns("u_summary")).containsExactly("input_table", "timestamp_col", "timeseries_col", "non_seasonal_orders",
-                "include_mean", "residual_variance", "log_likelihood", "iter_num", "exec_time (s)");
+        assertThat(queryRows("TABLE u"))
+                .isEqualTo(queryRows(
+                        "SELECT ar_params, ar_std_errors, ma_params, ma_std_errors FROM arima_fits WHERE fit_id = "
+                                + fitId));
+        assertThat(listColumns("u_summary"))
+                .containsExactly(
+                        "input_table",
+                        "timestamp_col",
+                        "timeseries_col",
+                        "non_seasonal_orders",
+                        "include_mean",
+                        "residual_variance",
+                        "log_likelihood",
+                        "iter_num",
+                        "exec_time (s)");
         assertThat(queryRows("TABLE u_summary").getFirst()).startsWith("t|ts|value|{1,1,1}|f|");
-        assertThat(queryRows("SELECT count(*), max(ts) FILTER (WHERE residual = 0), round(sum(residual ^ 2) / 998, 9) FROM u_residual"))
+        assertThat(
+                        queryRows(
+                                "SELECT count(*), max(ts) FILTER (WHERE residual = 0), round(sum(residual ^ 2) / 998, 9) FROM u_residual"))
                 .isEqualTo(queryRows("SELECT 1000, 1, round(residual_variance, 9) FROM u_summary"));
 
         execute("INSERT INTO t VALUES (1000, 50)");
         execute("SELECT madlib.arima_forecast('u', 'u_forecast', 3)");
         assertThat(queryRows("SELECT steps_ahead, forecast_value FROM u_forecast ORDER BY 1"))
-                .isEqualTo(queryRows("SELECT step, forecast FROM arima_forecast(" + fitId + ", 3, from_newest_rows => true)"));
+                .isEqualTo(queryRows(
+                        "SELECT step, forecast FROM arima_forecast(" + fitId + ", 3, from_newest_rows => true)"));
     }
 
     @Test
     void fitsAMeanOnlyWithoutDifferencing() throws SQLException {
-        execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, TRUE, ARRAY[0,1,1], 'max_iter=100, tau=1e-3')");
+        execute(
+                "SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, TRUE, ARRAY[0,1,1], 'max_iter=100, tau=1e-3')");
         assertThat(listColumns("u")).containsExactly("ma_params", "ma_std_errors");
-        execute("DROP TABLE u, u_summary, u_residual; SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, TRUE, '{1,0,0}')");
+        execute(
+                "DROP TABLE u, u_summary, u_residual; SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, TRUE, '{1,0,0}')");
         assertThat(listColumns("u")).containsExactly("ar_params", "ar_std_errors", "mean", "mean_std_error");
     }
 
     @Test
     void createsNoTableIfTheCallFails() throws SQLException {
-        assertSqlError("0A000", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', 'site')")).hasMessageContaining("grouping_columns");
-        assertSqlError("0A000", () -> execute("SELECT madlib.arima_train('t', 'u', 'value', 'value')")).hasMessageContaining("timestamp_column");
+        assertSqlError("0A000", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', 'site')"))
+                .hasMessageContaining("grouping_columns");
+        assertSqlError("0A000", () -> execute("SELECT madlib.arima_train('t', 'u', 'value', 'value')"))
+                .hasMessageContaining("timestamp_column");
         assertSqlError("22023", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value + 1')"));
-        assertSqlError("22023", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, false, ARRAY[1,1])"));
-        assertSqlError("22023", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', optimizer_params => 'speed=1')"));
+        assertSqlError(
+                "22023", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, false, ARRAY[1,1])"));
+        assertSqlError(
+                "22023",
+                () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', optimizer_params => 'speed=1')"));
         assertSqlError("42P07", () -> execute("SELECT madlib.arima_train('t', 't', 'ts', 'value')"));
         assertSqlError("22023", () -> execute("SELECT madlib.arima_forecast('t', 'u', 3)"));
         execute("INSERT INTO t VALUES (5, 0)");

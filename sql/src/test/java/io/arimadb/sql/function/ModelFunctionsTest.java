@@ -3,6 +3,7 @@ package io.arimadb.sql.function;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.ResultSet;
@@ -18,12 +19,15 @@ class ModelFunctionsTest extends SqlTestBase {
     @BeforeEach
     void fitModel() throws SQLException {
         execute("SELECT arima_generate('t', 2000, ar => '{0.6}')");
-        fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', include_mean => false, time_to => 1499)").getFirst();
+        fitId = queryRows(
+                        "SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', include_mean => false, time_to => 1499)")
+                .getFirst();
     }
 
     /** Runs {@code sql}, in which {@code :fit} is the fit id and {@code :phi} its coefficient. */
     private List<String> queryModel(String sql) throws SQLException {
-        return queryRows(sql.replace(":phi", "(SELECT ar_params[1] FROM arima_fits WHERE fit_id = :fit)").replace(":fit", fitId));
+        return queryRows(sql.replace(":phi", "(SELECT ar_params[1] FROM arima_fits WHERE fit_id = :fit)")
+                .replace(":fit", fitId));
     }
 
     @Test
@@ -32,16 +36,22 @@ class ModelFunctionsTest extends SqlTestBase {
                 SELECT time, abs(forecast - :phi ^ step * value) < 1e-12, round((upper_bound - lower_bound) / std_error / 2, 3)
                 FROM arima_forecast(:fit, steps => 2, %s) JOIN t ON ts = time - step ORDER BY step""";
         assertThat(queryModel(sql.formatted("level => 0.8"))).containsExactly("1500|t|1.282", "1501|t|1.282");
-        assertThat(queryModel(sql.formatted("from_newest_rows => true"))).containsExactly("2000|t|1.960", "2001|t|1.960");
-        assertThatThrownBy(() -> queryModel("SELECT * FROM arima_forecast(:fit, 2000000000)")).hasMessageContaining(Integer.toString(Forecaster.MAX_STEP_COUNT));
+        assertThat(queryModel(sql.formatted("from_newest_rows => true")))
+                .containsExactly("2000|t|1.960", "2001|t|1.960");
+        assertThatThrownBy(() -> queryModel("SELECT * FROM arima_forecast(:fit, 2000000000)"))
+                .hasMessageContaining(Integer.toString(Forecaster.MAX_STEP_COUNT));
     }
 
     @Test
     void typesTheForecastTimeIfTheFitIsKnownWhenPreparing() throws SQLException {
-        execute("CREATE TABLE u AS SELECT timestamp '2020-01-01' + ts * interval '30 minutes' AS ts, value FROM t WHERE ts < 96");
-        long timedFitId = Long.parseLong(queryRows("SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)', time_to => date '2020-01-02')").getFirst());
+        execute(
+                "CREATE TABLE u AS SELECT timestamp '2020-01-01' + ts * interval '30 minutes' AS ts, value FROM t WHERE ts < 96");
+        long timedFitId = Long.parseLong(
+                queryRows("SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)', time_to => date '2020-01-02')")
+                        .getFirst());
         for (String argument : List.of(Long.toString(timedFitId), "(SELECT max(fit_id) FROM arima_fits)", "?")) {
-            try (var statement = connection.prepareStatement("SELECT time FROM arima_forecast(steps => ?, fit_id => " + argument + ")")) {
+            try (var statement = connection.prepareStatement(
+                    "SELECT time FROM arima_forecast(steps => ?, fit_id => " + argument + ")")) {
                 statement.setInt(1, 1);
                 if (argument.equals("?")) {
                     statement.setLong(2, timedFitId);
@@ -49,14 +59,16 @@ class ModelFunctionsTest extends SqlTestBase {
                 ResultSet result = statement.executeQuery();
                 assertThat(result.next()).isTrue();
                 assertThat(result.getString(1)).isEqualTo("2020-01-02 00:30:00");
-                assertThat(result.getMetaData().getColumnTypeName(1)).isEqualTo(argument.equals("?") ? "text" : "timestamp");
+                assertThat(result.getMetaData().getColumnTypeName(1))
+                        .isEqualTo(argument.equals("?") ? "text" : "timestamp");
             }
         }
     }
 
     @Test
     void backtestsOnTheRowsAfterTheFit() throws SQLException {
-        assertThat(queryModel("SELECT round(mae, 9), round(naive_mae, 9) FROM arima_backtest(:fit, 1, 500)")).isEqualTo(queryModel("""
+        assertThat(queryModel("SELECT round(mae, 9), round(naive_mae, 9) FROM arima_backtest(:fit, 1, 500)"))
+                .isEqualTo(queryModel("""
                 SELECT round(avg(abs(a.value - :phi * b.value)), 9), round(avg(abs(a.value - b.value)), 9)
                 FROM t a JOIN t b ON b.ts = a.ts - 1 WHERE a.ts >= 1500"""));
     }
@@ -72,12 +84,16 @@ class ModelFunctionsTest extends SqlTestBase {
 
     @Test
     void computesCorrelogramsAndRoots() throws SQLException {
-        assertThat(queryRows("SELECT round(acf, 9), round(pacf, 9) FROM arima_acf('t', 'value', 3) WHERE lag = 1")).isEqualTo(queryRows("""
+        assertThat(queryRows("SELECT round(acf, 9), round(pacf, 9) FROM arima_acf('t', 'value', 3) WHERE lag = 1"))
+                .isEqualTo(queryRows("""
                 WITH centered AS (SELECT ts, value - avg(value) OVER () AS x FROM t),
                     estimate AS (SELECT round(sum(a.x * b.x) / sum(a.x * a.x), 9) r FROM centered a LEFT JOIN centered b ON b.ts = a.ts - 1)
                 SELECT r, r FROM estimate"""));
-        assertThat(queryModel("SELECT count(*), max(abs(acf)) < 0.15 FROM arima_residual_acf(:fit, 10)")).containsExactly("10|t");
-        assertThat(queryModel("SELECT lag, degrees_of_freedom, p_value > 1e-4 FROM arima_ljung_box(:fit, 2)")).containsExactly("1|0|null", "2|1|t");
-        assertThat(queryModel("SELECT polynomial, period, round(real_part * :phi, 9) FROM arima_roots(:fit)")).containsExactly("ar|1|1.000000000");
+        assertThat(queryModel("SELECT count(*), max(abs(acf)) < 0.15 FROM arima_residual_acf(:fit, 10)"))
+                .containsExactly("10|t");
+        assertThat(queryModel("SELECT lag, degrees_of_freedom, p_value > 1e-4 FROM arima_ljung_box(:fit, 2)"))
+                .containsExactly("1|0|null", "2|1|t");
+        assertThat(queryModel("SELECT polynomial, period, round(real_part * :phi, 9) FROM arima_roots(:fit)"))
+                .containsExactly("ar|1|1.000000000");
     }
 }

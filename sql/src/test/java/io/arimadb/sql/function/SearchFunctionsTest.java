@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.arimadb.sql.SqlTestBase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,15 +15,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SearchFunctionsTest extends SqlTestBase {
     @BeforeEach
     void generateSeries() throws SQLException {
-        assertThat(queryRows("SELECT * FROM arima_generate('t', row_count => 5 * 1000, ar => ARRAY[0.5, -0.3], seed => 7, shuffle => true)")).containsExactly("t|5000");
+        assertThat(
+                        queryRows(
+                                "SELECT * FROM arima_generate('t', row_count => 5 * 1000, ar => ARRAY[0.5, -0.3], seed => 7, shuffle => true)"))
+                .containsExactly("t|5000");
     }
 
     @Test
     void ranksTheGeneratingOrderFirst() throws SQLException {
         assertThat(queryRows("""
                 SELECT model, status, row_count, round(ar_params[1], 1), round(ar_params[2], 1), ma_params, mean
-                FROM arima_fit('t', 'value', '(0..2,0,0)', chunk_rows => 1024, include_mean => false) ORDER BY rank LIMIT 1"""))
-                .containsExactly("(2,0,0)|complete|5000|0.5|-0.3|{}|null");
+                FROM arima_fit('t', 'value', '(0..2,0,0)', chunk_rows => 1024, include_mean => false) ORDER BY rank LIMIT 1""")).containsExactly("(2,0,0)|complete|5000|0.5|-0.3|{}|null");
     }
 
     @Test
@@ -48,33 +51,46 @@ class SearchFunctionsTest extends SqlTestBase {
 
     @Test
     void submitsNothingIfTheRestOfTheQueryIsInvalid() throws SQLException {
-        assertSqlError("42703", () -> execute("SELECT missing FROM arima_fit('t', 'value', '(1,0,0)', request_id => 'invalid')"));
-        assertThat(queryRows("SELECT 1 FROM arima_fits WHERE request_id = 'invalid'")).isEmpty();
+        assertSqlError(
+                "42703",
+                () -> execute("SELECT missing FROM arima_fit('t', 'value', '(1,0,0)', request_id => 'invalid')"));
+        assertThat(queryRows("SELECT 1 FROM arima_fits WHERE request_id = 'invalid'"))
+                .isEmpty();
     }
 
     @Test
     void listsASubmittedSearchUntilItIsDeleted() throws SQLException {
-        String submitSql = "SELECT DISTINCT search_id FROM arima_submit('t', 'value', '(1..2,0,1)', request_id => 'listed')";
+        String submitSql =
+                "SELECT DISTINCT search_id FROM arima_submit('t', 'value', '(1..2,0,1)', request_id => 'listed')";
         String searchId = queryRows(submitSql).getFirst();
         assertThat(queryRows(submitSql)).containsExactly(searchId);
         List<String> fits = queryRows("SELECT * FROM arima_wait(" + searchId + ")");
-        assertThat(queryRows("SELECT * FROM arima_fits WHERE search_id = " + searchId)).hasSize(2).isEqualTo(fits);
-        assertThat(queryRows("SELECT * FROM arima_fits WHERE search_id + 0 = " + searchId)).isEqualTo(fits);
-        assertThat(queryRows("SELECT * FROM arima_fits WHERE fit_id > (SELECT max(fit_id) - 1 FROM arima_fits)")).containsExactly(fits.getLast());
-        assertThat(queryRows("SELECT DISTINCT p, rows_merged FROM arima_iterations i JOIN arima_fits USING (fit_id) WHERE i.search_id = " + searchId))
+        assertThat(queryRows("SELECT * FROM arima_fits WHERE search_id = " + searchId))
+                .hasSize(2)
+                .isEqualTo(fits);
+        assertThat(queryRows("SELECT * FROM arima_fits WHERE search_id + 0 = " + searchId))
+                .isEqualTo(fits);
+        assertThat(queryRows("SELECT * FROM arima_fits WHERE fit_id > (SELECT max(fit_id) - 1 FROM arima_fits)"))
+                .containsExactly(fits.getLast());
+        assertThat(queryRows(
+                        "SELECT DISTINCT p, rows_merged FROM arima_iterations i JOIN arima_fits USING (fit_id) WHERE i.search_id = "
+                                + searchId))
                 .containsExactlyInAnyOrder("1|5000", "2|5000");
         assertThat(queryRows("SELECT * FROM arima_cancel(" + searchId + ")")).isEqualTo(fits);
         execute("SELECT arima_delete(" + searchId + ")");
-        assertThat(queryRows("SELECT * FROM arima_fits WHERE search_id = " + searchId)).isEmpty();
+        assertThat(queryRows("SELECT * FROM arima_fits WHERE search_id = " + searchId))
+                .isEmpty();
     }
 
     @Test
     void recordsRowOptionsAndSeasonalCoefficients() throws SQLException {
         execute("INSERT INTO t VALUES (200, 0.5); DELETE FROM t WHERE ts = 300");
         String call = "arima_fit('t', 'value', '(1,0,0)(1,0,0)[4](2,0,0)[12]', time_from => 100, time_to => '1099'";
-        assertThat(queryRows("SELECT status, ar_params, error LIKE '%on_duplicate%' FROM " + call + ")")).containsExactly("failed|null|t");
-        assertThat(queryRows("SELECT row_count, time_from, time_to, on_duplicate, on_gap, seasonal_periods, seasonal_p, cardinality(seasonal_ar_params), seasonal_ma_params FROM "
-                + call + ", on_duplicate => 'mean', on_gap => 'interpolate')"))
+        assertThat(queryRows("SELECT status, ar_params, error LIKE '%on_duplicate%' FROM " + call + ")"))
+                .containsExactly("failed|null|t");
+        assertThat(queryRows(
+                        "SELECT row_count, time_from, time_to, on_duplicate, on_gap, seasonal_periods, seasonal_p, cardinality(seasonal_ar_params), seasonal_ma_params FROM "
+                                + call + ", on_duplicate => 'mean', on_gap => 'interpolate')"))
                 .containsExactly("1000|100|1099|mean|interpolate|{4,12}|{1,2}|3|{}");
     }
 
@@ -82,14 +98,16 @@ class SearchFunctionsTest extends SqlTestBase {
     void refusesToFitATableWithUncommittedChanges() throws SQLException {
         connection.setAutoCommit(false);
         execute("INSERT INTO t VALUES (5000, 1)");
-        assertSqlError("25001", () -> execute("SELECT * FROM arima_fit('t', 'value', '(1,0,0)')")).hasMessageContaining("COMMIT first");
+        assertSqlError("25001", () -> execute("SELECT * FROM arima_fit('t', 'value', '(1,0,0)')"))
+                .hasMessageContaining("COMMIT first");
     }
 
     @Test
     void generatesRoundedLoadValuesInTheSessionTransaction() throws SQLException {
         connection.setAutoCommit(false);
         execute("SELECT arima_generate('u', 1000, shape => 'load')");
-        assertThat(queryRows("SELECT count(*) FROM u WHERE value = round(value, 3)::text::float8")).containsExactly("1000");
+        assertThat(queryRows("SELECT count(*) FROM u WHERE value = round(value, 3)::text::float8"))
+                .containsExactly("1000");
         connection.rollback();
         assertSqlError("42P01", () -> execute("TABLE u"));
         connection.rollback();

@@ -1,9 +1,10 @@
 package io.arimadb.sql.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.reflect.Reflection;
-import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.Aggregates;
+import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.TableDescription;
@@ -27,9 +28,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks which requests a query sends to the workers. */
 class PushdownTest {
-    private static final TableDescription TABLE = new TableDescription(1, "t", "owner",
-            TableSchema.of(List.of(new Column("ts", ColumnType.BIGINT), new Column("value", ColumnType.DOUBLE_PRECISION), new Column("note", ColumnType.TEXT)), null),
-            1, 3000, 3_000_000_000L, 0);
+    private static final TableDescription TABLE = new TableDescription(
+            1,
+            "t",
+            "owner",
+            TableSchema.of(
+                    List.of(
+                            new Column("ts", ColumnType.BIGINT),
+                            new Column("value", ColumnType.DOUBLE_PRECISION),
+                            new Column("note", ColumnType.TEXT)),
+                    null),
+            1,
+            3000,
+            3_000_000_000L,
+            0);
 
     private static QueryEngine engine;
 
@@ -73,7 +85,8 @@ class PushdownTest {
     }
 
     /** A session whose only table returns no rows, and 100 for each aggregate. */
-    private static final class RecordingSession implements QueryContext, ReadView, io.arimadb.coordinator.table.RowCursor {
+    private static final class RecordingSession
+            implements QueryContext, ReadView, io.arimadb.coordinator.table.RowCursor {
         final List<String> requests = new ArrayList<>();
         int openResourceCount;
 
@@ -121,7 +134,12 @@ class PushdownTest {
 
         @Override
         public RecordingSession scanRows(ScanRequest request) {
-            requests.add("scan %s %s %s %s".formatted(request.columnIndexes(), formatRange(request.range()), request.order(), formatBound(request.limit())));
+            requests.add("scan %s %s %s %s"
+                    .formatted(
+                            request.columnIndexes(),
+                            formatRange(request.range()),
+                            request.order(),
+                            formatBound(request.limit())));
             openResourceCount++;
             return this;
         }
@@ -129,7 +147,8 @@ class PushdownTest {
         @Override
         public Aggregates aggregateRows(String tableName, KeyRange range, List<Integer> columnIndexes) {
             requests.add("aggregate %s %s".formatted(columnIndexes, formatRange(range)));
-            return new Aggregates(100, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(100, 100.0, 100L, 100L)));
+            return new Aggregates(
+                    100, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(100, 100.0, 100L, 100L)));
         }
 
         @Override

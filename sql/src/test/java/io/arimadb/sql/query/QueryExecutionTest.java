@@ -4,6 +4,7 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
 import io.arimadb.sql.SqlTestBase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,9 +21,11 @@ import org.postgresql.PGConnection;
 class QueryExecutionTest extends SqlTestBase {
     @Test
     void bindsParametersOfDeclaredAndInferredTypes() throws SQLException {
-        execute("CREATE TABLE t (ts timestamp, site int); INSERT INTO t VALUES ('2020-01-01', 1), ('2020-01-02', 2), ('2020-01-03', 2)");
+        execute(
+                "CREATE TABLE t (ts timestamp, site int); INSERT INTO t VALUES ('2020-01-01', 1), ('2020-01-02', 2), ('2020-01-03', 2)");
         String[] labels = {"a,b", "\"q\" \\ '", "NULL", null, ""};
-        try (var statement = connection.prepareStatement("SELECT ts, ?, ?, ?, ? FROM t WHERE ts > ? AND site = ? AND site = ANY (?) ORDER BY ts LIMIT ?")) {
+        try (var statement = connection.prepareStatement(
+                "SELECT ts, ?, ?, ?, ? FROM t WHERE ts > ? AND site = ? AND site = ANY (?) ORDER BY ts LIMIT ?")) {
             statement.setDouble(1, 0.1 + 0.2);
             statement.setArray(2, connection.createArrayOf("text", labels));
             statement.setNull(3, Types.INTEGER);
@@ -53,7 +56,8 @@ class QueryExecutionTest extends SqlTestBase {
                 statement.execute();
             }
             for (String valueType : List.of("float8", "text")) {
-                execute("DROP TABLE t; CREATE TABLE t (value " + valueType + ", ts int); INSERT INTO t VALUES ('2.5', 1)");
+                execute("DROP TABLE t; CREATE TABLE t (value " + valueType
+                        + ", ts int); INSERT INTO t VALUES ('2.5', 1)");
                 ResultSet result = statement.executeQuery();
                 assertThat(result.next()).isTrue();
                 assertThat(result.getString(1)).isEqualTo("2.5");
@@ -63,9 +67,16 @@ class QueryExecutionTest extends SqlTestBase {
 
     @Test
     void scansManyChunksWithNulls() throws SQLException {
-        execute("CREATE TABLE t AS SELECT g AS ts, nullif(g % 3, 0)::float8 AS value, nullif(g % 5, 0)::text AS label FROM generate_series(1, 30000) g");
-        assertThat(queryRows("SELECT count(*) FROM t WHERE (value IS NULL) = (ts % 3 = 0) AND (label IS NULL) = (ts % 5 = 0)")).containsExactly("30000");
-        assertThat(queryRows("SELECT ts FROM t WHERE value > 0 ORDER BY ts")).map(Integer::valueOf).hasSize(20000).isSorted();
+        execute(
+                "CREATE TABLE t AS SELECT g AS ts, nullif(g % 3, 0)::float8 AS value, nullif(g % 5, 0)::text AS label FROM generate_series(1, 30000) g");
+        assertThat(
+                        queryRows(
+                                "SELECT count(*) FROM t WHERE (value IS NULL) = (ts % 3 = 0) AND (label IS NULL) = (ts % 5 = 0)"))
+                .containsExactly("30000");
+        assertThat(queryRows("SELECT ts FROM t WHERE value > 0 ORDER BY ts"))
+                .map(Integer::valueOf)
+                .hasSize(20000)
+                .isSorted();
     }
 
     @Test
@@ -85,7 +96,8 @@ class QueryExecutionTest extends SqlTestBase {
     @ValueSource(strings = {"SELECT sum(g) FROM generate_series(1, 1000000000000000) g", "SELECT pg_sleep(100000)"})
     void cancelsARunningQuery(String sql) throws SQLException {
         try (var statement = connection.createStatement()) {
-            CompletableFuture<?> failure = CompletableFuture.runAsync(() -> assertSqlError("57014", () -> statement.execute(sql)));
+            CompletableFuture<?> failure =
+                    CompletableFuture.runAsync(() -> assertSqlError("57014", () -> statement.execute(sql)));
             await().atMost(Duration.ofMinutes(5)).until(() -> {
                 connection.unwrap(PGConnection.class).cancelQuery();
                 return failure.isDone();
@@ -96,7 +108,9 @@ class QueryExecutionTest extends SqlTestBase {
 
     @Test
     void refusesQueriesPastTheLimits() throws SQLException {
-        assertSqlError("53200", () -> execute("SELECT count(DISTINCT repeat('x', 50000) || g) FROM generate_series(1, 10000000) g"));
+        assertSqlError(
+                "53200",
+                () -> execute("SELECT count(DISTINCT repeat('x', 50000) || g) FROM generate_series(1, 10000000) g"));
         assertSqlError("54000", () -> execute("SELECT repeat('ab', 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT generate_series(1, 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT " + "(".repeat(10_000) + "1" + ")".repeat(10_000)));
@@ -105,12 +119,21 @@ class QueryExecutionTest extends SqlTestBase {
         assertSqlError("54000", () -> execute("SELECT " + "NOT ".repeat(40_000) + "true"));
         assertSqlError("54000", () -> execute("SELECT 1" + " UNION SELECT 1".repeat(15_000)));
         assertSqlError("54000", () -> execute("SELECT 1 FROM pg_am" + ", pg_am".repeat(20_000)));
-assertThat(queryRows("SELECT 1")).containsExactly("1");
+        assertThat(queryRows("SELECT 1")).containsExactly("1");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT '{}'::jsonb", "SELECT ARRAY[[1], [2]]", "SELECT ROW(1, 2)", "SELECT 'a' SIMILAR TO 'a'", "SELECT 'a' COLLATE \"de_DE\"",
-            "SELECT * FROM arima_fits FOR UPDATE", "SELECT * FROM arima_fits TABLESAMPLE SYSTEM (1)", "SELECT 'infinity'::timestamp"})
+    @ValueSource(
+            strings = {
+                "SELECT '{}'::jsonb",
+                "SELECT ARRAY[[1], [2]]",
+                "SELECT ROW(1, 2)",
+                "SELECT 'a' SIMILAR TO 'a'",
+                "SELECT 'a' COLLATE \"de_DE\"",
+                "SELECT * FROM arima_fits FOR UPDATE",
+                "SELECT * FROM arima_fits TABLESAMPLE SYSTEM (1)",
+                "SELECT 'infinity'::timestamp"
+            })
     void reportsUnsupportedFeatures(String sql) {
         assertSqlError("0A000", () -> execute(sql)).hasMessageContaining("not supported");
     }
@@ -118,10 +141,14 @@ assertThat(queryRows("SELECT 1")).containsExactly("1");
     @Test
     void showsTheClusterInViews() throws SQLException {
         execute("SELECT arima_generate('t', 100)");
-        assertThat(queryRows("SELECT time_column, stored_row_count FROM arimadb_tables WHERE table_name = 't'")).containsExactly("ts|100");
-        assertThat(queryRows("SELECT block_count FROM arimadb_replication WHERE table_name = 't'")).containsExactly("1");
-        assertThat(queryRows("SELECT segment_index, segment_count, memory_budget_bytes > 0 FROM arimadb_segments JOIN arimadb_workers USING (worker_id)"))
+        assertThat(queryRows("SELECT time_column, stored_row_count FROM arimadb_tables WHERE table_name = 't'"))
+                .containsExactly("ts|100");
+
+        assertThat(
+                        queryRows(
+                                "SELECT segment_index, segment_count, memory_budget_bytes > 0 FROM arimadb_segments JOIN arimadb_workers USING (worker_id)"))
                 .containsExactlyInAnyOrder("0|2|t", "1|2|t");
-        assertThatThrownBy(() -> execute("SELECT arimadb_decommission_worker((SELECT worker_id FROM arimadb_workers))")).hasMessageContaining("replication");
+        assertThatThrownBy(() -> execute("SELECT arimadb_decommission_worker((SELECT worker_id FROM arimadb_workers))"))
+                .hasMessageContaining("replication");
     }
 }

@@ -3,6 +3,7 @@ package io.arimadb.sql.query;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -27,7 +28,8 @@ class QueryIsolationTest extends SqlTestBase {
     Path directory;
 
     private String createFile() throws IOException {
-        return SqlQuoting.quoteString(Files.writeString(directory.resolve("data.csv"), "a\n1\n").toString());
+        return SqlQuoting.quoteString(
+                Files.writeString(directory.resolve("data.csv"), "a\n1\n").toString());
     }
 
     @ParameterizedTest
@@ -55,8 +57,11 @@ class QueryIsolationTest extends SqlTestBase {
     @Test
     void locksTheEmbeddedEngineAsASecondBarrier() throws IOException {
         try (Database database = new Database("", PgCatalog::describeBaseView)) {
-            for (String sql : List.of("SET enable_external_access = true", "SELECT * FROM read_csv(" + createFile() + ")")) {
-                assertThatThrownBy(() -> database.executeQuery(sql, _ -> null, PgCatalog::describeBaseView, ZoneOffset.UTC).close())
+            for (String sql :
+                    List.of("SET enable_external_access = true", "SELECT * FROM read_csv(" + createFile() + ")")) {
+                assertThatThrownBy(
+                                () -> database.executeQuery(sql, _ -> null, PgCatalog::describeBaseView, ZoneOffset.UTC)
+                                        .close())
                         .hasMessageMatching(".*(locked|disabled).*");
             }
         }
@@ -66,8 +71,10 @@ class QueryIsolationTest extends SqlTestBase {
     void keepsUserTextAsText() throws SQLException {
         String text = "'); SELECT \"x\" \\ $1 /* -- é";
         String name = SqlQuoting.quoteIdentifier(text);
-        execute("CREATE TABLE t (ts int, %s text); INSERT INTO t VALUES (1, %s)".formatted(name, SqlQuoting.quoteString(text)));
-        assertThat(queryRows("WITH %1$s AS (TABLE t) SELECT %1$s.%1$s AS %1$s FROM %1$s WHERE %1$s = %2$s".formatted(name, SqlQuoting.quoteString(text))))
+        execute("CREATE TABLE t (ts int, %s text); INSERT INTO t VALUES (1, %s)"
+                .formatted(name, SqlQuoting.quoteString(text)));
+        assertThat(queryRows("WITH %1$s AS (TABLE t) SELECT %1$s.%1$s AS %1$s FROM %1$s WHERE %1$s = %2$s"
+                        .formatted(name, SqlQuoting.quoteString(text))))
                 .containsExactly(text);
     }
 
@@ -87,11 +94,15 @@ class QueryIsolationTest extends SqlTestBase {
     void restrictsAnAnalyst() throws SQLException {
         execute("CREATE USER query_analyst PASSWORD 'analyst password'");
         execute("SELECT arima_generate('t', 100)");
-        String searchId = queryRows("SELECT search_id FROM arima_fit('t', 'value', '(1,0,0)')").getFirst();
+        String searchId = queryRows("SELECT search_id FROM arima_fit('t', 'value', '(1,0,0)')")
+                .getFirst();
         assertThat(queryRows("SELECT current_user")).containsExactly("arimadb");
-        try (Connection analyst = EmbeddedCluster.connect(EmbeddedCluster.getShared().getPort(), Map.of("user", "query_analyst", "password", "analyst password"))) {
+        try (Connection analyst = EmbeddedCluster.connect(
+                EmbeddedCluster.getShared().getPort(),
+                Map.of("user", "query_analyst", "password", "analyst password"))) {
             assertThat(queryRows(analyst, "SELECT current_user")).containsExactly("query_analyst");
-            assertThat(queryRows(analyst, "SELECT DISTINCT rolpassword FROM pg_roles")).containsExactly("********");
+            assertThat(queryRows(analyst, "SELECT DISTINCT rolpassword FROM pg_roles"))
+                    .containsExactly("********");
             assertSqlError("42501", () -> execute(analyst, "SELECT arimadb_decommission_worker(1)"));
             assertSqlError("42501", () -> execute(analyst, "SELECT arima_cancel(" + searchId + ")"));
             assertSqlError("42501", () -> execute(analyst, "SELECT arima_delete(" + searchId + ")"));

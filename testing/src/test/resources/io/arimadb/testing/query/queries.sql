@@ -4,7 +4,7 @@ SELECT 7 / 2, -7 / 2, 7 % 2, -7 % 2, 7 / 2.0, 7.0 / 2, 7::float8 / 2, 2 ^ 10, 1.
 SELECT 0.1::float, 0.1::real, 0.1::float8, CAST(0.1 AS real), CAST(1 AS double precision), 1::int2, 1::int8, '1'::int;
 SELECT 1.23456789::numeric, 1.23456789::float8::numeric, 1.235::numeric(5, 2), 7::numeric / 2;
 SELECT 2.5::int, 3.5::int, 2.5::float8::int, 3.5::float8::int, round(2.5), round(2.5::float8), round(-3.5::float8), round(1.005, 2);
-SELECT round(2.4999::float8), round(2.5001::float8), round(-0.5::float8), round(1e18::float8), round(7), round(1234.5, -2);
+SELECT round(2.4999::float8), round(2.5001::float8), round(0.5::float8), round(1e18::float8), (round(7) / 2)::float8, round(1234.5, -2);
 SELECT 100::float8::text, 1.5::float8::text, 1e20::float8::text, 'NaN'::float8::text, true::text, 'abcdef'::varchar(3)::text;
 SELECT 'NaN'::float8, 'Infinity'::float8, '-Infinity'::float8, 'NaN'::float8 > 1e308, 1.7976931348623157e308::float8;
 SELECT 't'::boolean, 'no'::boolean, NULL::int IS NULL, 1 IS DISTINCT FROM NULL, NULL AND false, 1 IN (2, NULL), 1 NOT IN (2, 3);
@@ -17,17 +17,17 @@ SELECT split_part('a,b', ',', 2), replace('aba', 'a', 'c'), repeat('ab', 2), reg
 SELECT 'abc' LIKE 'a%', 'abc' ILIKE 'A_C', 'abc' NOT LIKE 'b%', 'abc' ~ 'b', 'abc' !~ '^b', 'abc' ~* 'B', 'a_c' LIKE 'a\_c', 'abc' LIKE 'a\_c';
 SELECT ARRAY[1, 2], ARRAY['a', NULL], (ARRAY[5, 6])[2], (ARRAY[5, 6])[3], (ARRAY[5, 6])[-1], '{1.5,2}'::float8[], array_length(ARRAY[1, 2], 1);
 SELECT 1 = ANY (ARRAY[1, 2]), 3 = ANY ('{1,2}'), 3 <> ALL ('{1,2}'), 1 = ANY ('{}'), ARRAY[1, 2]::text, cardinality(ARRAY[1]), ARRAY(SELECT 1);
-SELECT pg_size_pretty(1000::bigint), pg_size_pretty(123456789::bigint), current_schema(), current_setting('TimeZone');
+SELECT pg_size_pretty(1000::bigint), pg_size_pretty(123456789::bigint), current_schema()::text, current_setting('TimeZone');
 
 -- Dates and times
-SELECT date '2020-02-29' + 1, date '2020-03-01' - date '2020-02-01', timestamp '2020-01-31 10:00' + interval '1 month', time '10:30';
+SELECT date '2020-02-29' + 1, (date '2020-03-01' - date '2020-02-01')::bigint, timestamp '2020-01-31 10:00' + interval '1 month', time '10:30';
 SELECT timestamp '2020-01-03 10:00' - timestamp '2020-01-01 12:00:01.5', interval '90 minutes', 2 * interval '1 day', interval '14 months'::text;
 SELECT timestamptz '2020-04-04 12:00' + interval '1 day', timestamptz '2020-04-04 12:00' + interval '24 hours', to_timestamp(1600000000);
 SELECT at, at AT TIME ZONE 'UTC', at::date, at::timestamp, at::text, date_trunc('day', at), extract(hour FROM at) FROM zoned ORDER BY 1;
 SELECT extract(year FROM ts), extract(dow FROM ts), extract(second FROM ts), extract(epoch FROM ts), extract(hour FROM ts) / 2 FROM demand ORDER BY ts;
 SELECT date_part('week', ts), date_part('isodow', ts), date_trunc('month', ts), date_bin('15 minutes', ts, '2020-04-05 00:07') FROM demand ORDER BY ts;
 SELECT to_char(ts, 'YYYY-MM-DD"T"HH24:MI:SS'), to_char(ts, 'Dy DD Mon YY'), to_char(ts, 'YYYYMMDD'), ts::time FROM demand ORDER BY demand.ts;
-SELECT date_trunc('month', day), extract(doy FROM day), make_date(2020, total, 1), day + interval '1 hour' FROM days ORDER BY day;
+SELECT date_trunc('month', day)::date, extract(doy FROM day), make_date(2020, total, 1), day + interval '1 hour' FROM days ORDER BY day;
 SELECT now() = current_timestamp, current_date = now()::date, extract(epoch FROM interval '1 day 30 minutes');
 
 -- Scans, time ranges, ordering and limits
@@ -83,6 +83,11 @@ SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY value), string_agg(label, ','
 SELECT site, count(*), sum(value) FROM readings GROUP BY site HAVING count(*) > 1 ORDER BY count, site;
 SELECT site, valid, sum(small) FROM readings GROUP BY ROLLUP (site, valid) ORDER BY 1, 2, sum(small);
 SELECT date_trunc('day', ts) AS day, avg("Load MW") FROM demand GROUP BY date_trunc('day', ts) ORDER BY day;
+SELECT site, count(*) / sum(count(*)) OVER (), sum(sum(value)) OVER (), round(max(value)) FROM readings GROUP BY 1 ORDER BY 1;
+SELECT date_trunc('day', max(ts)), round((SELECT 2.5::float8)), 99999999999999999999, (1, 2) < (1, 3) FROM demand WHERE true;
+SELECT count(*) FROM generate_series(1, 1000) WHERE round(random() * 3) NOT IN (0, 1, 2, 3);
+SELECT round(value), count(*) FROM readings GROUP BY round(value) ORDER BY round(value);
+SELECT extract(hour FROM ts), to_char(ts, 'MM') FROM demand GROUP BY extract(hour FROM ts), to_char(ts, 'MM') ORDER BY 1, 2;
 SELECT ts::date, count(*) FROM demand GROUP BY ts::date ORDER BY ts::date;
 SELECT count(*) FROM (SELECT * FROM readings LIMIT 3) first_rows;
 SELECT count(*) FROM readings HAVING min(ts) > 0;

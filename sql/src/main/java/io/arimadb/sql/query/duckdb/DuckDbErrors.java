@@ -18,7 +18,7 @@ final class DuckDbErrors {
                     "the query exceeds the coordinator's query memory limit of " + Database.MEMORY_LIMIT_MIB
                             + " MiB; restrict its time range or add a LIMIT"),
             new Rule(
-                    "Binder Error: Referenced column \"?(.*?)\"? (?:was )?not found",
+                    "Binder Error: (?:Referenced )?column \"?(.*?)\"? (?:(?:was )?not found|referenced that)",
                     ErrorCode.UNDEFINED_COLUMN,
                     "column \"$1\" does not exist"),
             new Rule(

@@ -12,14 +12,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.sql.type.PgInterval;
+import io.arimadb.sql.type.PgType;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -73,7 +76,10 @@ final class VectorReader {
             case BIGINT -> data.get(JAVA_LONG, offset);
             case FLOAT -> data.get(JAVA_FLOAT, offset);
             case DOUBLE -> data.get(JAVA_DOUBLE, offset);
-            case DECIMAL, HUGEINT -> new BigDecimal(readInteger(data, offset, type.byteSize()), type.scale());
+            case HUGEINT ->
+                Casts.castValue(
+                        readInteger(data, offset, type.byteSize()), PgType.NUMERIC, PgType.INT8, ZoneOffset.UTC);
+            case DECIMAL -> new BigDecimal(readInteger(data, offset, type.byteSize()), type.scale());
             case DATE -> LocalDate.ofEpochDay(checkFinite(data.get(JAVA_INT, offset), Integer.MAX_VALUE));
             case TIME -> LocalTime.MIDNIGHT.plusNanos(TimeUnit.MICROSECONDS.toNanos(data.get(JAVA_LONG, offset)));
             case TIMESTAMP -> DateTimes.toLocalDateTime(checkFinite(data.get(JAVA_LONG, offset), Long.MAX_VALUE));

@@ -32,7 +32,8 @@ record VectorType(
         TIME(14, 8, PgType.TIME),
         INTERVAL(15, 16, PgType.INTERVAL),
         DECIMAL(19, 16, PgType.NUMERIC),
-        HUGEINT(16, 16, PgType.NUMERIC),
+        /** The type of a sum of integers. */
+        HUGEINT(16, 16, PgType.INT8),
         VARCHAR(17, 16, PgType.TEXT),
         BLOB(18, 16, PgType.BYTEA),
         LIST(24, 16, PgType.TEXT_ARRAY),

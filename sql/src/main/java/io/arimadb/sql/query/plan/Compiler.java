@@ -114,12 +114,15 @@ final class Compiler {
 
     /** Evaluates {@code constant} now, unless that could need a parameter value or have a side effect. */
     Optional<Value> evaluateEarly(Node expression, Constant constant) {
-        if (!parameterTypes.isEmpty() || sources.values().stream().anyMatch(FunctionSource.class::isInstance)) {
+        if (sources.values().stream().anyMatch(FunctionSource.class::isInstance)) {
             return findLiteral(expression);
         }
-        Execution execution = new Execution(database, scope, sources, List.of());
-        execution.openSources();
-        return Optional.of(constant.evaluate(execution));
+        return tryCompile(() -> {
+                    Execution execution = new Execution(database, scope, sources, List.of());
+                    execution.openSources();
+                    return constant.evaluate(execution);
+                })
+                .or(() -> findLiteral(expression));
     }
 
     private static Optional<Value> findLiteral(Node expression) {

@@ -2,6 +2,8 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
@@ -41,6 +43,9 @@ final class Execution {
     }
 
     Value getParameter(int number) {
+        if (number > parameters.size()) {
+            throw new ArimadbException(ErrorCode.UNDEFINED_PARAMETER, "parameter $" + number + " has no value");
+        }
         return parameters.get(number - 1);
     }
 

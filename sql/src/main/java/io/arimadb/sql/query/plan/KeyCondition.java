@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -88,9 +89,12 @@ record KeyCondition(PgType columnType, List<Comparison> comparisons) {
                 BigDecimal bound = Casts.toBigDecimal(number);
                 yield key -> BigDecimal.valueOf(key).compareTo(bound);
             }
-            case Instant bound when columnType == PgType.TIMESTAMP ->
-                key -> DateTimes.toInstant(DateTimes.toLocalDateTime(key), timeZone).compareTo(bound);
-case LocalDate _, LocalDateTime _, Instant _ when isTemporal -> {
+            case Instant bound
+            when columnType == PgType.TIMESTAMP ->
+                key -> DateTimes.toInstant(DateTimes.toLocalDateTime(key), timeZone)
+                        .compareTo(bound);
+            case LocalDate _, LocalDateTime _, Instant _
+            when isTemporal -> {
                 boolean isDate = columnType == PgType.DATE;
                 long bound = ColumnTypes.toKey(
                         requireNonNull(value.castTo(isDate ? PgType.TIMESTAMP : columnType, timeZone)));

@@ -132,11 +132,15 @@ final class TablePushdown {
     private List<Aggregate> extractAggregates() {
         List<Node> calls = block.findInSelectList(BuiltInFunctions::isAggregate);
         for (Node call : calls) {
-            if (call.isCallOf("count") && !call.isTrue("distinct") && Lists.transform(call.getArguments(), argument -> argument.findLiteral("INTEGER")).equals(List.of(Optional.of("1")))) {
+            if (call.isCallOf("count")
+                    && !call.isTrue("distinct")
+                    && Lists.transform(call.getArguments(), argument -> argument.findLiteral("INTEGER"))
+                            .equals(List.of(Optional.of("1")))) {
                 Nodes.renameFunction(call.setField("arguments", List.of()), "count_star");
             }
         }
-List<Aggregate> aggregates = calls.stream().flatMap(call -> findAggregate(call).stream()).toList();
+        List<Aggregate> aggregates =
+                calls.stream().flatMap(call -> findAggregate(call).stream()).toList();
         int argumentCount =
                 calls.stream().mapToInt(call -> call.getArguments().size()).sum();
         int referenceCount = block.findInSelectList(
@@ -150,7 +154,11 @@ List<Aggregate> aggregates = calls.stream().flatMap(call -> findAggregate(call).
             return List.of();
         }
         for (int index = 0; index < calls.size(); index++) {
-            calls.get(index).replaceWith(Nodes.createColumnReference(AggregateSource.getColumnName(index)));
+            Node column = Nodes.createColumnReference(AggregateSource.getColumnName(index));
+            boolean isNumeric = calls.get(index).isCallOf("avg")
+                    && aggregates.get(index).columnType().isInteger();
+            calls.get(index)
+                    .replaceWith(isNumeric ? Nodes.createCast(column, Nodes.createType("numeric", List.of())) : column);
         }
         return aggregates;
     }

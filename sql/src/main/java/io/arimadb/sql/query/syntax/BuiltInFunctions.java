@@ -16,17 +16,18 @@ public final class BuiltInFunctions {
 
     private static final ImmutableSet<String> OTHERS = splitNames("""
             cume_dist dense_rank first_value lag last_value lead nth_value ntile percent_rank rank rank_dense row_number
-            abs acos acosh asin asinh atan atan2 atanh cbrt ceil ceiling cos cosh cot degrees exp factorial floor gcd
+            abs acos acosh asin asinh atan atan2 atanh cbrt ceil ceiling cos cosh cot degrees exp floor gcd
             greatest lcm least ln log log10 mod nullif pi pow power radians random sign sin sinh sqrt tan tanh trunc
             ascii bit_length chr concat concat_ws ilike_escape left like_escape lower ltrim md5 not_ilike_escape
             not_like_escape regexp_matches regexp_replace regexp_split_to_array replace reverse right rtrim split_part
             starts_with string_to_array translate trim upper
             age isfinite make_date make_time make_timestamp make_timestamptz timezone to_days to_hours to_minutes
             to_months to_seconds to_years array_append array_cat array_position array_prepend array_to_string
-            generate_subscripts list_value unnest gen_random_uuid
+            generate_subscripts list_value row unnest gen_random_uuid
             + - * // % ^ || & | ~ << >> @ @> <@ && ^@ ~~ !~~ ~~* !~~*""");
 
-    private static final ImmutableSet<String> MACROS = splitNames("array_to_string generate_subscripts nullif split_part");
+    private static final ImmutableSet<String> MACROS =
+            splitNames("array_to_string generate_subscripts nullif split_part");
     private static final ImmutableSet<String> VOLATILE = splitNames("gen_random_uuid pg_sleep random");
     private static final ImmutableSet<String> SET_RETURNING =
             splitNames("_pg_expandarray generate_series generate_subscripts unnest");

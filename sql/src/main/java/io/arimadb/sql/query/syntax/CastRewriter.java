@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.syntax;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -46,6 +47,15 @@ final class CastRewriter {
             return modifiers.isEmpty() ? text : Nodes.createCall("left", List.of(text, modifiers.getFirst()));
         }
         return Nodes.createCast(operand, TypeNames.createType(type));
+    }
+
+    /** An integer literal beyond the range of bigint is numeric in PostgreSQL. */
+    static void rewriteLargeInteger(Node constant) {
+        if (constant.findLiteral("INTEGER")
+                .filter(text -> Longs.tryParse(text) == null)
+                .isPresent()) {
+            constant.replaceWith(createDecimalCast(constant, List.of(Nodes.createLiteral("INTEGER", "38"))));
+        }
     }
 
     /** Casts through text, so that a double is rounded from its shortest decimal form. */

@@ -47,6 +47,8 @@ public final class ColumnNames {
                             switch (name) {
                                 case "count_star" -> "count";
                                 case "trim" -> "btrim";
+                                case "quantile_cont" -> "percentile_cont";
+                                case "quantile_disc" -> "percentile_disc";
                                 default -> name;
                             });
         }

@@ -51,10 +51,11 @@ public final class ExpressionRewriter {
         }
         switch (node.getText("class")) {
             case "FUNCTION", "WINDOW" -> rewriteCall(node);
+            case "CONSTANT" -> CastRewriter.rewriteLargeInteger(node);
             case "CAST" -> CastRewriter.rewriteCast(node);
             case "COLUMN_REF" -> rewriteKeywordFunction(node);
             case "OPERATOR" -> rewriteSubscript(node);
-case "PARAMETER" -> rewriteParameter(node);
+            case "PARAMETER" -> rewriteParameter(node);
             case "SUBQUERY" -> CastRewriter.rewriteArrayLiteralComparison(node);
             case "LAMBDA", "COLLATE" ->
                 throw new ArimadbException(
@@ -70,8 +71,11 @@ case "PARAMETER" -> rewriteParameter(node);
     /** In DuckDB a negative subscript counts from the end, and 0 gives NULL. */
     private static void rewriteSubscript(Node operator) {
         List<Node> operands = operator.getNodes("children");
-        if (operator.hasType("ARRAY_EXTRACT") && operands.getLast().findLiteral("STRING").isEmpty()) {
-            operands.getLast().replaceWith(Nodes.createCall("greatest", List.of(operands.getLast(), Nodes.createLiteral("INTEGER", "0"))));
+        if (operator.hasType("ARRAY_EXTRACT")
+                && operands.getLast().findLiteral("STRING").isEmpty()) {
+            operands.getLast()
+                    .replaceWith(Nodes.createCall(
+                            "greatest", List.of(operands.getLast(), Nodes.createLiteral("INTEGER", "0"))));
         }
     }
 
@@ -135,12 +139,21 @@ case "PARAMETER" -> rewriteParameter(node);
     private static void correctSemantics(Node call, String name, List<Node> arguments) {
         String likeFunction = LIKE_FUNCTIONS.get(name);
         if (likeFunction != null && arguments.size() == 2) {
-            call.replaceWith(Nodes.createCall(likeFunction, List.of(arguments.get(0), arguments.get(1), Nodes.createString("\\"))));
+            call.replaceWith(Nodes.createCall(
+                    likeFunction, List.of(arguments.get(0), arguments.get(1), Nodes.createString("\\"))));
         } else if (name.equals("sum") && arguments.size() == 1) {
-            // The macro's overload is selected by the argument's type, which the same aggregate with min has.
-            Node typeWitness = call.copyTree();
-            Nodes.renameFunction(typeWitness, "min");
-            call.replaceWith(createMacroCall("cast_sum", call, typeWitness));
+            // In PostgreSQL a sum of bigints is numeric, so dividing it does not truncate.
+            Node summand = arguments.getFirst();
+            summand.replaceWith(createMacroCall(
+                    summand.containsMatch(BuiltInFunctions::isAggregate) ? "widen_integer" : "widen_bigint", summand));
+        } else if (name.equals("to_char") && arguments.size() == 2) {
+            String template = arguments
+                    .get(1)
+                    .findLiteral("STRING")
+                    .orElseThrow(() -> new ArimadbException(
+                            ErrorCode.FEATURE_NOT_SUPPORTED,
+                            "a to_char template that is not a literal is not supported"));
+            arguments.get(1).replaceWith(Nodes.createString(DateTemplates.toStrftimeFormat(template)));
         } else if (name.equals("round") && arguments.size() == 2) {
             // Like PostgreSQL, round the decimal digits of a double, and keep trailing zeros.
             Node scale = arguments.get(1);

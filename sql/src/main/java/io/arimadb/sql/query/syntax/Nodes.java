@@ -56,13 +56,13 @@ public final class Nodes {
                 .setField("qualified_name", createName(tableName));
     }
 
-    static Node createCast(Node operand, Node type) {
+    public static Node createCast(Node operand, Node type) {
         return createExpression("CAST", "OPERATOR_CAST")
                 .setField("child", copyWithoutAlias(operand))
                 .setField("type_expr", type);
     }
 
-    static Node createType(String typeName, List<Node> modifiers) {
+    public static Node createType(String typeName, List<Node> modifiers) {
         return createExpression("TYPE", "TYPE")
                 .setField("type_name", typeName)
                 .setField("children", modifiers)

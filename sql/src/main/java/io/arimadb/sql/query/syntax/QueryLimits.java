@@ -13,7 +13,8 @@ final class QueryLimits {
     private static final int MAX_RELATION_COUNT = 256;
     private static final int MAX_QUALIFIER_COUNT = 3;
 
-    private static final ImmutableSet<String> RELATION_WORDS = ImmutableSet.of("select", "values", "table", "from", "join");
+    private static final ImmutableSet<String> RELATION_WORDS =
+            ImmutableSet.of("select", "values", "table", "from", "join");
     private static final ImmutableSet<String> LIST_CLAUSE_WORDS = ImmutableSet.of("select", "group", "order", "window");
 
     private QueryLimits() {}

@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.syntax;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonParser;
 import com.google.gson.JsonSyntaxException;
 import io.arimadb.common.ArimadbException;
@@ -57,7 +58,8 @@ public final class SqlParser {
     }
 
     private static ArimadbException createDepthError(@Nullable Throwable cause) {
-        return new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "the query's operators or subqueries are nested too deeply", cause);
+        return new ArimadbException(
+                ErrorCode.LIMIT_EXCEEDED, "the query's operators or subqueries are nested too deeply", cause);
     }
 
     private String callFunction(String call, String argument) {

@@ -5,7 +5,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.token.SqlQuoting;
 import io.arimadb.sql.token.Token;
 import io.arimadb.sql.token.Tokenizer;
