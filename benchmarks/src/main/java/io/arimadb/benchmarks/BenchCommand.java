@@ -1,0 +1,23 @@
+package io.arimadb.benchmarks;
+
+import io.arimadb.benchmarks.search.SearchBenchmark;
+import io.arimadb.benchmarks.search.SequentialBenchmark;
+import io.arimadb.cli.Main;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/arimadb bench}. */
+@Command(
+        name = "arimadb bench",
+        description = "Reproduces the figures of docs/performance.md.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {SearchBenchmark.class, SequentialBenchmark.class})
+public final class BenchCommand {
+    private BenchCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(Main.createCommandLine(new BenchCommand()).execute(arguments));
+    }
+}

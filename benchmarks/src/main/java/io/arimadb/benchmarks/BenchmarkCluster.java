@@ -1,0 +1,36 @@
+package io.arimadb.benchmarks;
+
+import com.google.common.base.Suppliers;
+import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.LaunchSettings;
+import io.arimadb.testing.ProcessCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.Supplier;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The cluster that a benchmark measures: a running one, or a temporary local one that ends with this process. */
+public final class BenchmarkCluster {
+    @Option(names = "--connect", description = "Use the running cluster at --host and --port instead of starting one.")
+    private boolean usesRunningCluster;
+
+    @Option(names = "--coordinators", description = "Coordinators of the temporary cluster.")
+    private int coordinatorCount = 1;
+
+    @Option(names = "--workers", description = "Workers of the temporary cluster.")
+    private int workerCount = 4;
+
+    @Mixin
+    private ConnectionOptions connectionOptions = new ConnectionOptions();
+
+    private final Supplier<ProcessCluster> localCluster = Suppliers.memoize(() -> ProcessCluster.start(
+            new ClusterOptions(0, coordinatorCount, workerCount, null, null), LaunchSettings.DEFAULT));
+
+    public Connection connect() throws SQLException {
+        return usesRunningCluster
+                ? connectionOptions.connect().connection()
+                : localCluster.get().connect();
+    }
+}

@@ -1,0 +1,44 @@
+package io.arimadb.benchmarks.search;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.FittedModel;
+import java.sql.Array;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The part of a fit that benchmarks check. Equal rows are bit-identical.
+ *
+ * @param estimates the non-seasonal AR and MA coefficients, then the log-likelihood
+ */
+public record ModelRow(String model, long rowCount, List<Double> estimates) {
+    static ModelRow fromResultSet(ResultSet row) throws SQLException {
+        List<Double> estimates = new ArrayList<>();
+        for (String column : List.of("ar_params", "ma_params")) {
+            Array coefficients = row.getArray(column);
+            estimates.addAll(List.of((Double[]) coefficients.getArray()));
+        }
+        estimates.add(row.getDouble("log_likelihood"));
+        return new ModelRow(row.getString("model"), row.getLong("row_count"), estimates);
+    }
+
+    static ModelRow fromModel(FittedModel model) {
+        return new ModelRow(
+                model.order().toString(),
+                model.rowCount(),
+                Doubles.asList(Doubles.concat(
+                        model.getArCoefficients(0), model.getMaCoefficients(0), new double[] {model.getLogLikelihood()
+                        })));
+    }
+
+    /** Returns the largest relative difference of an estimate from that of {@code reference}. */
+    public double computeRelativeError(ModelRow reference) {
+        double error = rowCount == reference.rowCount ? 0 : Double.POSITIVE_INFINITY;
+        for (int i = 0; i < estimates.size(); i++) {
+            error = Math.max(error, Math.abs(estimates.get(i) / reference.estimates.get(i) - 1));
+        }
+        return error;
+    }
+}

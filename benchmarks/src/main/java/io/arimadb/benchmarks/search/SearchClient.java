@@ -1,0 +1,101 @@
+package io.arimadb.benchmarks.search;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.arimadb.model.generator.SeriesSpec;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What an analyst does with one generated table, over SQL. {@code table} is a plain identifier. */
+public record SearchClient(Connection connection, String table) {
+    /** @param seconds from submission until all models are durable and received */
+    public record SearchResult(
+            double seconds, List<ModelRow> models, List<Integer> passCounts, long bytesRedistributed) {}
+
+    /** Replaces the table. */
+    public void generateTable(SeriesSpec spec) throws SQLException {
+        dropTable();
+        execute(("SELECT * FROM arima_generate('%s', row_count => %s, ar => ARRAY%s::float8[], d => %s,"
+                        + " ma => ARRAY%s::float8[], mean => %s, noise_scale => %s, seed => %s, shuffle => %s%s)")
+                .formatted(
+                        table,
+                        spec.rowCount(),
+                        spec.ar(),
+                        spec.d(),
+                        spec.ma(),
+                        spec.mean(),
+                        spec.noiseScale(),
+                        spec.seed(),
+                        spec.shuffle(),
+                        spec.loadShaped() ? ", shape => 'load'" : ""));
+    }
+
+    public void dropTable() throws SQLException {
+        execute("DROP TABLE IF EXISTS " + table);
+    }
+
+    /** Runs a search, and throws if a fit does not complete. */
+    public SearchResult runSearch(String orders) throws SQLException {
+        List<ModelRow> models = new ArrayList<>();
+        List<Integer> passCounts = new ArrayList<>();
+        long bytesRedistributed = 0;
+        long startNanos = System.nanoTime();
+        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, 'value', ?)")) {
+            statement.setString(1, table);
+            statement.setString(2, orders);
+            ResultSet rows = statement.executeQuery();
+            double seconds = (System.nanoTime() - startNanos) / 1e9;
+            while (rows.next()) {
+                checkState(
+                        rows.getString("status").equals("complete"),
+                        "%s failed: %s",
+                        rows.getString("model"),
+                        rows.getString("error"));
+                models.add(ModelRow.fromResultSet(rows));
+                passCounts.add(rows.getInt("pass_count"));
+                bytesRedistributed = Math.max(bytesRedistributed, rows.getLong("bytes_redistributed"));
+            }
+            return new SearchResult(seconds, models, passCounts, bytesRedistributed);
+        }
+    }
+
+    public List<Double> readValues(long firstKey, int count) throws SQLException {
+        List<Double> values = new ArrayList<>();
+        try (Statement statement = connection.createStatement()) {
+            ResultSet rows = statement.executeQuery("SELECT value FROM %s WHERE ts BETWEEN %s AND %s ORDER BY ts"
+                    .formatted(table, firstKey, firstKey + count - 1));
+            while (rows.next()) {
+                values.add(rows.getDouble(1));
+            }
+        }
+        return values;
+    }
+
+    /** In one transaction, deletes {@code deletedCount} keys from {@code firstKey} and inserts {@code values} there. */
+    public void replaceValues(long firstKey, int deletedCount, List<Double> values) throws SQLException {
+        StringBuilder sql = new StringBuilder("BEGIN;");
+        if (deletedCount > 0) {
+            sql.append("DELETE FROM %s WHERE ts BETWEEN %s AND %s;"
+                    .formatted(table, firstKey, firstKey + deletedCount - 1));
+        }
+        if (!values.isEmpty()) {
+            sql.append(IntStream.range(0, values.size())
+                    .mapToObj(index -> "(%s, %s)".formatted(firstKey + index, values.get(index)))
+                    .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ";")));
+        }
+        execute(sql + "COMMIT");
+    }
+
+    private void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}

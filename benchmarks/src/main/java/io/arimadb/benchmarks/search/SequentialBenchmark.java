@@ -1,0 +1,86 @@
+package io.arimadb.benchmarks.search;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.MoreCollectors;
+import com.google.gson.Gson;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Regenerates a series in this process, at 8 bytes of memory a row, and fits it as {@code fit --sequential} does. */
+@Command(name = "sequential", description = "Times the sequential fit, and checks a cluster's models against it.")
+public final class SequentialBenchmark implements Callable<Integer> {
+    private static final double MAX_RELATIVE_ERROR = 1e-6;
+
+    @Mixin
+    private SeriesOptions series = new SeriesOptions();
+
+    @Option(names = "--models-file", description = "The models that 'bench search' saved for the same series.")
+    private @Nullable Path modelsFile;
+
+    @Option(names = "--parallel-orders", description = "Give each order its own thread.")
+    private boolean fitsOrdersInParallel;
+
+    @Override
+    public Integer call() throws IOException {
+        List<ModelRow> models = modelsFile == null
+                ? List.of()
+                : List.of(new Gson().fromJson(Files.readString(modelsFile), ModelRow[].class));
+        fitAndCompare(series.createSpec(0), series.orders, models, fitsOrdersInParallel);
+        return 0;
+    }
+
+    /** Throws unless {@code clusterModels} is empty or matches the sequential fit of every order. */
+    static void fitAndCompare(SeriesSpec spec, String orders, List<ModelRow> clusterModels, boolean isParallel) {
+        try (Arena arena = Arena.ofShared()) {
+            MemorySegment values = generateValues(spec, arena);
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            List<ModelRow> references = StreamSupport.stream(
+                            OrderList.parse(orders).spliterator(), isParallel)
+                    .map(order -> ModelRow.fromModel(Estimator.fitSequential(values, order, FitOptions.DEFAULT)))
+                    .toList();
+            System.out.printf("sequential fit: %.3f s%n", stopwatch.elapsed().toNanos() / 1e9);
+            if (!clusterModels.isEmpty()) {
+                references.forEach(reference -> compareModels(reference, clusterModels));
+            }
+        }
+    }
+
+    private static void compareModels(ModelRow reference, List<ModelRow> clusterModels) {
+        ModelRow model = clusterModels.stream()
+                .filter(candidate -> candidate.model().equals(reference.model()))
+                .collect(MoreCollectors.onlyElement());
+        double error = model.computeRelativeError(reference);
+        System.out.printf("%s: relative error %.1e%n", model.model(), error);
+        checkState(error <= MAX_RELATIVE_ERROR, "%s differs from the sequential fit %s", model, reference);
+    }
+
+    private static MemorySegment generateValues(SeriesSpec spec, Arena arena) {
+        MemorySegment values = arena.allocate(ValueLayout.JAVA_DOUBLE, spec.rowCount());
+        SeriesGenerator generator = new SeriesGenerator(spec);
+        double[] buffer = new double[1 << 12];
+        for (long row = 0; row < spec.rowCount(); row += buffer.length) {
+            int count = (int) Math.min(buffer.length, spec.rowCount() - row);
+            generator.generateValues(buffer, count);
+            MemorySegment.copy(buffer, 0, values, ValueLayout.JAVA_DOUBLE, row * Double.BYTES, count);
+        }
+        return values;
+    }
+}
