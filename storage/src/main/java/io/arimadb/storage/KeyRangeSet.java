@@ -2,8 +2,10 @@ package io.arimadb.storage;
 
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * An immutable set of keys.
@@ -13,6 +15,8 @@ import java.util.List;
 public record KeyRangeSet(List<KeyRange> ranges) {
     public static final KeyRangeSet EMPTY = of();
     public static final KeyRangeSet ALL = of(KeyRange.ALL);
+
+    private static final int BUCKET_BITS = 8;
 
     public KeyRangeSet {
         List<KeyRange> merged = new ArrayList<>();
@@ -26,6 +30,28 @@ public record KeyRangeSet(List<KeyRange> ranges) {
 
     public static KeyRangeSet of(KeyRange... ranges) {
         return new KeyRangeSet(List.of(ranges));
+    }
+
+    /** Returns few ranges that cover the first {@code count} keys, which lie in {@code extent} in any order. */
+    public static KeyRangeSet coverKeys(long[] keys, int count, KeyRange extent) {
+        int shift =
+                Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(extent.lastKey() - extent.firstKey()) - BUCKET_BITS);
+        LongSummaryStatistics[] buckets = new LongSummaryStatistics[1 << BUCKET_BITS];
+        Arrays.setAll(buckets, _ -> new LongSummaryStatistics());
+        for (int i = 0; i < count; i++) {
+            buckets[(int) ((keys[i] - extent.firstKey()) >>> shift)].accept(keys[i]);
+        }
+        List<KeyRange> ranges = new ArrayList<>();
+        for (int i = 0; i < buckets.length; i++) {
+            if (buckets[i].getCount() > 0) {
+                KeyRange range = new KeyRange(buckets[i].getMin(), buckets[i].getMax());
+                ranges.add(
+                        i > 0 && buckets[i - 1].getCount() > 0
+                                ? ranges.removeLast().span(range)
+                                : range);
+            }
+        }
+        return new KeyRangeSet(ranges);
     }
 
     public boolean isEmpty() {

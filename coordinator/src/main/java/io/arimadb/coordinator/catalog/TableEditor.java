@@ -91,7 +91,13 @@ final class TableEditor {
     }
 
     private void appendBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
-        List<KeyRange> ranges = Lists.transform(blocks, block -> BlockMessages.fromMessage(block.getKeyRange()));
+        List<KeyRange> ranges = blocks.stream()
+                .map(block -> block.getOccupiedRangesCount() > 0
+                        ? block.getOccupiedRangesList()
+                        : List.of(block.getKeyRange()))
+                .flatMap(List::stream)
+                .map(BlockMessages::fromMessage)
+                .toList();
         next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges));
     }
 

@@ -1,10 +1,13 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
@@ -52,7 +55,11 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         Blocking.acquire(writeBudget, byteCount);
         FutureTask<WrittenBlock> write = new FutureTask<>(() -> {
             EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
-            return client.writeBlock(block, placement.chooseTarget(id));
+            KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
+                    rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
+            return client.writeBlock(block, placement.chooseTarget(id)).toBuilder()
+                    .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
+                    .build();
         });
         Thread.startVirtualThread(() -> {
             write.run();

@@ -1,0 +1,153 @@
+package io.arimadb.testing.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.RowOptions;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.search.SearchSession.Fit;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OrderSearchTest {
+    private static final String TWELVE_ORDERS = "(0..3,1,0..2)";
+
+    @ParameterizedTest
+    @CsvSource({"20000, 1048576, 1", "28000, 4096, 7", "25600, 64, 400", "16000, 8, 2000", "60, 1, 60"})
+    void searchMatchesTheSequentialFit(int rowCount, int chunkRows, int expectedChunkCount) throws Exception {
+        Readings readings = SearchSession.generateReadings(rowCount);
+        try (var session = openSession("search_chunks_" + expectedChunkCount)) {
+            session.loadShuffled(readings, 1);
+            assertThat(session.runSearch(TWELVE_ORDERS, "chunk_rows => " + chunkRows))
+                    .hasSize(12)
+                    .allSatisfy(fit -> {
+                        fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
+                        assertThat(fit.chunkCount()).isEqualTo(expectedChunkCount);
+                        assertThat(fit.bytesRedistributed()).isPositive();
+                    });
+            Fit second = session.runSearch("(1,1,1)", "chunk_rows => " + chunkRows, "initial_values => 'zero'")
+                    .getFirst();
+            second.assertMatchesSequentialFit(
+                    readings.values(), FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
+            assertThat(second.bytesRedistributed()).isZero();
+        }
+    }
+
+    @Test
+    void concurrentColdSearchesShareOneRedistribution() throws Exception {
+        Readings readings = SearchSession.generateReadings(100_000);
+        try (var alone = openSession("search_alone");
+                var shared = openSession("search_shared");
+                var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            alone.loadShuffled(readings, 1);
+            shared.loadShuffled(readings, 1);
+            Callable<Long> search = () -> {
+                try (var session = openSession(shared.table())) {
+                    return session.runSearch("(1,1,1)", "chunk_rows => 4096")
+                            .getFirst()
+                            .bytesRedistributed();
+                }
+            };
+            long totalBytes = executor.invokeAll(Collections.nCopies(40, search)).stream()
+                    .mapToLong(Future::resultNow)
+                    .sum();
+            assertThat(totalBytes)
+                    .isCloseTo(
+                            alone.runSearch("(1,1,1)", "chunk_rows => 4096")
+                                    .getFirst()
+                                    .bytesRedistributed(),
+                            withinPercentage(10));
+        }
+    }
+
+    @Test
+    void writesRebuildOnlyTheChunksThatTheyChange() throws Exception {
+        Readings readings = SearchSession.generateReadings(100_000);
+        try (var session = openSession("search_incremental")) {
+            session.loadShuffled(readings, 1);
+            long coldBytes =
+                    session.runSearch("(2,1,2)", "chunk_rows => 256").getFirst().bytesRedistributed();
+            // The corrected row ends a chunk, so the next chunk's history changes too.
+            double[] values = Arrays.copyOf(readings.values(), 100_001);
+            values[51_199] += 20;
+            values[100_000] = values[99_999];
+            session.execute("BEGIN; DELETE FROM %s WHERE ts = 51199; INSERT INTO %s VALUES (51199, " + values[51_199]
+                    + "), (100000, " + values[100_000] + "), (100001, NULL); COMMIT");
+
+            Fit fit = session.runSearch("(2,1,2)", "chunk_rows => 256").getFirst();
+
+            fit.assertMatchesSequentialFit(values, FitOptions.DEFAULT);
+            assertThat(fit.bytesRedistributed()).isBetween(1L, coldBytes / 100);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MEAN, INTERPOLATE, 4", "MIN, IGNORE, 64", "MAX, INTERPOLATE, 100000"})
+    void rowOptionsApplyAcrossChunkBoundaries(OnDuplicate onDuplicate, OnGap onGap, int chunkRows) throws Exception {
+        Readings readings = SearchSession.generateReadings(3000);
+        var random = new Random(2);
+        readings.keys()[0] = -5000;
+        for (int i = 1; i < readings.count(); i++) {
+            readings.keys()[i] = readings.keys()[i - 1] + 10L * (random.nextInt(10) == 0 ? random.nextInt(8) : 1);
+        }
+        Readings.Series expected = readings.toSeries(new RowOptions(-3333, 25_555, onDuplicate, onGap), Long::toString);
+        try (var session = openSession("search_options_" + chunkRows)) {
+            session.loadShuffled(readings, 1);
+            List<Fit> fits = session.runSearch(
+                    "(1,1,1); (1,1,1)(0,0,1)[12]",
+                    "chunk_rows => " + chunkRows,
+                    "time_from => -3333, time_to => 25555",
+                    "on_duplicate => '%s', on_gap => '%s'"
+                            .formatted(onDuplicate, onGap)
+                            .toLowerCase(Locale.ROOT));
+            assertThat(fits).hasSize(2).allSatisfy(fit -> {
+                fit.assertMatchesSequentialFit(expected.values(), FitOptions.DEFAULT);
+                assertThat(fit.gapCount()).isEqualTo(expected.gapCount()).isPositive();
+            });
+        }
+    }
+
+    @Test
+    void invalidSeriesAndArgumentsAreNamed() throws Exception {
+        try (var session = openSession("search_invalid")) {
+            session.loadShuffled(SearchSession.generateReadings(40), 1);
+            List<Fit> fits = session.runSearch("(1,1,0); (30,1,30)");
+            assertThat(fits.getFirst().error()).isNull();
+            assertThat(fits.getLast().error()).contains("40").containsIgnoringCase("rows");
+            assertThatThrownBy(() -> session.runSearch("(1,1")).hasMessageContaining("(1,1");
+            assertThatThrownBy(() -> session.execute("SELECT * FROM arima_fit('%s', 'valeu', '(1,1,1)')"))
+                    .hasMessageContaining("valeu");
+            session.execute("INSERT INTO %s VALUES (31, 1), (17, 1)");
+            assertThat(getError(session)).contains("duplicate time 17 (2 duplicated");
+            session.execute("DELETE FROM %s WHERE ts >= 17; INSERT INTO %s VALUES (17, 'NaN')");
+            assertThat(getError(session)).contains("NaN", "at time 17");
+            session.execute("TRUNCATE %s");
+            assertThat(getError(session)).containsIgnoringCase("rows");
+            session.execute("INSERT INTO %s SELECT i, 5 FROM generate_series(1, 40) AS t(i)");
+            assertThat(getError(session)).contains("constant");
+        }
+    }
+
+    private static String getError(SearchSession session) throws SQLException {
+        return session.runSearch("(1,0,1)", "chunk_rows => 8").getFirst().error();
+    }
+
+    private static SearchSession openSession(String table) throws SQLException {
+        return new SearchSession(ProcessCluster.getShared().connect(), table);
+    }
+}

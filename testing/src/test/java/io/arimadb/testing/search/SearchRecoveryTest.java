@@ -1,0 +1,93 @@
+package io.arimadb.testing.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.cli.cluster.Role;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.TestLaunchSettings;
+import io.arimadb.testing.search.SearchSession.Fit;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Every search here must give the bits that a healthy cluster of another size gave for another load order. */
+class SearchRecoveryTest {
+    private static final Readings READINGS = SearchSession.generateReadings(200_000);
+    private static List<List<Double>> expectedEstimates;
+
+    @BeforeAll
+    static void searchWithoutFaults() throws Exception {
+        try (var session = new SearchSession(ProcessCluster.getShared().connect(), "search_recovery")) {
+            session.loadShuffled(READINGS, 1);
+            expectedEstimates = runSearch(session);
+        }
+    }
+
+    @Test
+    void searchSurvivesPausedAndKilledWorkersAndWaitsForUnreachableBlocks() throws Exception {
+        try (var cluster = ProcessCluster.start(1, 4);
+                var observer = cluster.connect();
+                var session = new SearchSession(cluster.connect(), "series")) {
+            session.loadShuffled(READINGS, 2);
+            var workers = cluster.getWorkers();
+            workers.get(0).pause();
+            assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+            workers.get(0).resume();
+            workers.get(1).kill();
+            assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+
+            for (var worker : workers) {
+                worker.kill();
+            }
+            var search = new FutureTask<>(() -> runSearch(session));
+            Thread.startVirtualThread(search);
+            await().atMost(Duration.ofMinutes(1)).until(() -> isAFitWaiting(observer));
+            cluster.startStoppedNodes();
+            assertThat(search.get()).isEqualTo(expectedEstimates);
+        }
+    }
+
+    @Test
+    void searchFinishesWhenChunksExceedMemoryAndFailsWithItsReasonWithoutWorkers() throws Exception {
+        var settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getCommandOptions(NodeSpec node) {
+                return List.of(node.role() == Role.WORKER ? "--memory-budget=100K" : "--fit-wait-timeout=5");
+            }
+        };
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null), settings);
+                var session = new SearchSession(cluster.connect(), "series")) {
+            session.loadShuffled(READINGS, 3);
+            assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+            assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0/chunks"))
+                    .isNotEmptyDirectory();
+
+            cluster.getWorkers().getFirst().kill();
+            assertThat(session.runSearch("(1,1,1)").getFirst().error()).contains("timed out", "0 live workers");
+        }
+    }
+
+    private static List<List<Double>> runSearch(SearchSession session) throws SQLException {
+        List<Fit> fits = session.runSearch("(0..2,1,1); (1,2,1)", "chunk_rows => 2048");
+        assertThat(fits).extracting(Fit::error).containsOnlyNulls();
+        return Lists.transform(fits, Fit::estimates);
+    }
+
+    private static boolean isAFitWaiting(Connection connection) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            return statement
+                    .executeQuery(
+                            "SELECT 1 FROM arima_fits WHERE status = 'running' AND phase LIKE 'waiting for workers%'")
+                    .next();
+        }
+    }
+}
