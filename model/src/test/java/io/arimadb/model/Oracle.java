@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * expands the polynomials, differentiates by the adjoint recurrence, takes the Hessian by finite differences and runs
  * undamped Newton in the coefficients.
  */
-final class Oracle {
+public final class Oracle {
     private static final Pattern FACTOR = Pattern.compile("\\((\\d+),(\\d+),(\\d+)\\)(?:\\[(\\d+)])?");
     private static final double DIFFERENCE_STEP = 1e-7;
     private static final int NEWTON_STEP_COUNT = 3;
@@ -23,7 +23,7 @@ final class Oracle {
     private final int meanIndex;
     private final double[] differenced;
 
-    Oracle(double[] values, String order) {
+    public Oracle(double[] values, String order) {
         terms = FACTOR.matcher(order)
                 .results()
                 .map(match -> new Term(
@@ -53,7 +53,8 @@ final class Oracle {
             double[][] system = new double[start.length][start.length + 1];
             for (int j = 0; j < start.length; j++) {
                 double[] shifted = coefficients.clone();
-                shifted[j] += DIFFERENCE_STEP * (j == meanIndex ? Math.abs(differenced[0]) + Math.abs(shifted[j]) : 1);
+                double unit = j == meanIndex ? Math.abs(differenced[1] - differenced[0]) : 1;
+                shifted[j] += Math.max(DIFFERENCE_STEP * unit, Math.ulp(shifted[j]));
                 double[] shiftedGradient = computeGradient(shifted);
                 for (int i = 0; i < start.length; i++) {
                     system[i][j] = (shiftedGradient[i] - gradient[i]) / (shifted[j] - coefficients[j]);
@@ -77,7 +78,7 @@ final class Oracle {
     }
 
     /** Returns one residual per differenced value. */
-    double[] computeResiduals(double[] coefficients) {
+    public double[] computeResiduals(double[] coefficients) {
         TreeMap<Integer, Double> ar = expand(coefficients, true, -1);
         return solveRecurrence(expand(coefficients, false, -1), applyFilter(ar, center(coefficients), ar.lastKey()));
     }

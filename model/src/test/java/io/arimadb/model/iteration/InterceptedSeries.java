@@ -8,7 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** A series whose tasks go to {@code taskRunner}, which can observe them or inject a fault. */
-record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, List<double[]>, TaskResult> taskRunner)
+public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, List<double[]>, TaskResult> taskRunner)
         implements ChunkedSeries {
     @Override
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {

@@ -1,0 +1,45 @@
+package io.arimadb.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.arimadb.model.FitOptions.InitialValues;
+import io.arimadb.model.series.LocalSeries;
+import java.lang.foreign.MemorySegment;
+
+/** Shorthands for fitting arrays and comparing the results. */
+public final class FitAssertions {
+    /** The relative error that the promise of agreement with the sequential fit allows. */
+    public static final double TOLERANCE = 1e-6;
+
+    /** Turns off both kinds of seeding, so that the lagged iteration does all the work. */
+    static final FitOptions UNSEEDED =
+            FitOptions.DEFAULT.withInitialValues(InitialValues.ZERO).withSeedStates(false);
+
+    private FitAssertions() {}
+
+    public static FittedModel fitSequential(double[] values, String order) {
+        return fitSequential(values, order, FitOptions.DEFAULT);
+    }
+
+    public static FittedModel fitSequential(double[] values, String order, FitOptions options) {
+        return Estimator.fitSequential(MemorySegment.ofArray(values), Order.parse(order), options);
+    }
+
+    static FittedModel fitChunked(double[] values, String order, FitOptions options, int chunkCount) {
+        return Estimator.fit(
+                LocalSeries.of(values, Math.min(chunkCount, values.length)),
+                Order.parse(order),
+                options,
+                FitListener.NONE);
+    }
+
+    public static void assertRelativelyClose(String description, double[] actual, double[] expected, double tolerance) {
+        assertThat(actual).as(description).hasSameSizeAs(expected);
+        for (int i = 0; i < expected.length; i++) {
+            assertThat(actual[i])
+                    .as("%s, element %d", description, i)
+                    .isCloseTo(expected[i], within(tolerance * Math.abs(expected[i])));
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package io.arimadb.model;
+
+import static io.arimadb.model.FitAssertions.assertRelativelyClose;
+import static io.arimadb.model.FitAssertions.fitChunked;
+import static io.arimadb.model.TestSeries.applyFactor;
+import static io.arimadb.model.TestSeries.integrateValues;
+import static io.arimadb.model.TestSeries.rescaleValues;
+import static io.arimadb.model.TestSeries.simulateArma22;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.base.Splitter;
+import io.arimadb.model.diagnostics.Correlogram;
+import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.series.LocalSeries;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs R's {@code stats} package on the same values. Skipped where Rscript is not installed. */
+class RComparisonTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void plainOrdersMatchTightenedCss() throws Exception {
+        assertMatchesR(integrateValues(simulateArma22(5000, 1)), "(2,1,2)", "order = c(2,1,2)");
+        assertMatchesR(rescaleValues(simulateArma22(5000, 2), 3, 100), "(1,0,1)", "order = c(1,0,1)");
+    }
+
+    @Test
+    void seasonalOrdersMatchTightenedCss() throws Exception {
+        double[] stationary = applyFactor(simulateArma22(3000, 3), 12, 0.5, 0.3);
+        assertMatchesR(
+                rescaleValues(stationary, 1, 50),
+                "(2,0,1)(1,0,1)[12]",
+                "order = c(2,0,1), seasonal = list(order = c(1,0,1), period = 12)");
+        assertMatchesR(
+                integrateValues(applyFactor(stationary, 12, 1, 0)),
+                "(1,1,1)(1,1,1)[12]",
+                "order = c(1,1,1), seasonal = list(order = c(1,1,1), period = 12)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"taylor", "vic_elec", "AEP_hourly"})
+    void varianceOnRealSeriesIsNoHigherThanThatOfFeasibleRModels(String name) throws Exception {
+        double[] values = TestSeries.readDemand(name);
+        List<double[]> fits = runR(values, """
+                for (p in 0:3) for (q in 0:2) {
+                  fit <- arima(x, order = c(p, 1, q), method = "CSS")
+                  roots <- c(polyroot(c(1, -fit$model$phi)), polyroot(c(1, fit$model$theta)))
+                  if (all(Mod(roots) > 1)) print_row(c(p, q, fit$sigma2))
+                }
+                """);
+        assertThat(fits).hasSizeGreaterThan(8).allSatisfy(fit -> {
+            String order = Order.of((int) fit[0], 1, (int) fit[1]).toString();
+            assertThat(fitChunked(values, order, FitOptions.DEFAULT, 7).getResidualVariance())
+                    .as(order)
+                    .isLessThanOrEqualTo(fit[2] * (1 + 1e-11));
+        });
+    }
+
+    @Test
+    void correlogramMatches() throws Exception {
+        double[] values = TestSeries.simulateArma(3000, 4, List.of(0.05), List.of());
+        List<double[]> expected = runR(values, """
+                print_row(acf(x, 30, plot = FALSE)$acf[-1])
+                print_row(pacf(x, 30, plot = FALSE)$acf)
+                test <- Box.test(x, 30, "Ljung-Box")
+                print_row(c(test$statistic, test$p.value))
+                """);
+        List<CorrelogramLag> lags = Correlogram.ofSeries(LocalSeries.of(values, 7), Order.of(0, 0, 0), 30);
+        assertRelativelyClose("acf", extractColumn(lags, CorrelogramLag::acf), expected.get(0), 1e-9);
+        assertRelativelyClose("pacf", extractColumn(lags, CorrelogramLag::pacf), expected.get(1), 1e-9);
+        assertRelativelyClose(
+                "Ljung-Box",
+                new double[] {lags.getLast().ljungBox(), lags.getLast().pValue()},
+                expected.get(2),
+                1e-8);
+    }
+
+    private void assertMatchesR(double[] values, String order, String arguments) throws Exception {
+        FittedModel model = fitChunked(values, order, FitOptions.DEFAULT, 7);
+        List<double[]> expected = runR(values, """
+                fit <- arima(x, %s, method = "CSS",
+                             optim.control = list(reltol = 1e-15, ndeps = rep(1e-5, %s), maxit = 1000))
+                forecast <- predict(fit, n.ahead = 30)
+                print_row(coef(fit))
+                print_row(sqrt(diag(fit$var.coef)))
+                print_row(c(fit$sigma2, fit$loglik))
+                print_row(forecast$pred)
+                print_row(forecast$se)
+                """.formatted(arguments, model.coefficients().length));
+        List<ForecastStep> steps = Forecaster.forecast(model, 30, 0.95);
+        assertThat(model.coefficients()).as(order).containsExactly(expected.get(0), within(1e-6));
+        assertRelativelyClose("standard errors", model.standardErrors(), expected.get(1), 1e-3);
+        assertRelativelyClose(
+                "likelihood",
+                new double[] {model.getResidualVariance(), model.getLogLikelihood()},
+                expected.get(2),
+                1e-10);
+        assertRelativelyClose("forecasts", extractColumn(steps, ForecastStep::forecast), expected.get(3), 1e-6);
+        assertRelativelyClose(
+                "forecast errors", extractColumn(steps, ForecastStep::standardError), expected.get(4), 1e-5);
+    }
+
+    /** Runs {@code script} with {@code values} as {@code x}, and returns what it passed to {@code print_row}. */
+    private List<double[]> runR(double[] values, String script) throws IOException, InterruptedException {
+        Files.write(
+                directory.resolve("values"),
+                Arrays.stream(values).mapToObj(Double::toString).toList());
+        Files.writeString(directory.resolve("script.R"), """
+                x <- scan("values", quiet = TRUE)
+                print_row <- function(row) writeLines(paste(sprintf("%.17g", row), collapse = ","))
+                """ + script);
+        Process process;
+        try {
+            process = new ProcessBuilder("Rscript", "script.R")
+                    .directory(directory.toFile())
+                    .redirectError(directory.resolve("errors").toFile())
+                    .start();
+        } catch (IOException e) {
+            return Assumptions.abort("Rscript is not installed");
+        }
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor())
+                .as(Files.readString(directory.resolve("errors")))
+                .isZero();
+        return output.lines()
+                .map(line -> Splitter.on(',')
+                        .splitToStream(line)
+                        .mapToDouble(Double::parseDouble)
+                        .toArray())
+                .toList();
+    }
+
+    private static <T> double[] extractColumn(List<T> rows, ToDoubleFunction<T> column) {
+        return rows.stream().mapToDouble(column).toArray();
+    }
+}
