@@ -1,7 +1,9 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.membership.Membership;
@@ -10,29 +12,34 @@ import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.storage.BlockId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the replicas of new blocks. The workers, in order of id, form disjoint groups of {@code replication_factor},
  * and a block stays in one group, so few combinations of lost machines lose data. The last group also takes the workers
- * that are left over. Thread-safe.
+ * that are left over. See journal/placement.md. Thread-safe.
  */
 public final class BlockPlacement {
     private static final int SPARE_COUNT = 4;
     private static final long LOW_DISK_BYTES = 64 << 20;
-    /** Workers that restart, or that reconnect to a restarted coordinator, are back within this many checks. */
-    private static final int MAX_CHECK_COUNT = 50;
-
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_CURSOR_COUNT = 10_000;
 
     private final Catalog catalog;
     private final Membership membership;
     private final WorkerHealth health;
-    private final AtomicLong placedCount = new AtomicLong();
+    /** One round-robin cursor per table name: a shared one would unbalance tables that are written concurrently. */
+    private final LoadingCache<String, AtomicLong> cursors = CacheBuilder.newBuilder()
+            .maximumSize(MAX_CURSOR_COUNT)
+            .build(CacheLoader.from(
+                    () -> new AtomicLong(ThreadLocalRandom.current().nextInt())));
 
     public BlockPlacement(Catalog catalog, Membership membership, WorkerHealth health) {
         this.catalog = catalog;
@@ -41,48 +48,54 @@ public final class BlockPlacement {
     }
 
     /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. */
-    public BlockTarget chooseTarget(BlockId id) {
+    public BlockTarget chooseTarget(String tableName, BlockId id) {
         int replicaCount = catalog.getLocalState().getReplicationFactor();
-        List<Integer> workerIds = listCandidates(replicaCount);
-        for (int checkCount = 0; workerIds.size() < replicaCount; checkCount++) {
-            if (checkCount == MAX_CHECK_COUNT) {
-                throw new ArimadbException(
-                        ErrorCode.UNAVAILABLE,
-                        "cannot write: the replication factor is %s, and only %s workers are available"
-                                .formatted(replicaCount, workerIds.size()));
-            }
-            Blocking.sleep(CHECK_INTERVAL);
-            workerIds = listCandidates(replicaCount);
+        List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
+        workers.removeIf(WorkerStatus::draining);
+        long liveCount = workers.stream().filter(WorkerStatus::live).count();
+        if (liveCount < replicaCount) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot write: the replication factor is %s, and only %s workers are available"
+                            .formatted(replicaCount, liveCount));
         }
+        rotateToGroup(workers, chooseFirstIndex(tableName, workers), replicaCount);
+        Map<Boolean, List<WorkerStatus>> byPreference =
+                workers.stream().filter(WorkerStatus::live).collect(Collectors.partitioningBy(this::isPreferred));
+        List<Integer> workerIds = Stream.of(true, false)
+                .map(byPreference::get)
+                .flatMap(List::stream)
+                .limit((long) replicaCount + SPARE_COUNT)
+                .map(WorkerStatus::id)
+                .toList();
         return BlockTarget.newBuilder()
                 .setId(BlockMessages.toMessage(id))
                 .addAllReplicaWorkerIds(workerIds.subList(0, replicaCount))
-                .addAllSpareWorkerIds(
-                        workerIds.subList(replicaCount, Math.min(workerIds.size(), replicaCount + SPARE_COUNT)))
+                .addAllSpareWorkerIds(workerIds.subList(replicaCount, workerIds.size()))
                 .build();
     }
 
-    /** Starts at the next worker in turn, continues with its group and then the others, and ends with slow or full ones. */
-    private List<Integer> listCandidates(int replicaCount) {
-        List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
-        workers.removeIf(WorkerStatus::draining);
-        if (workers.size() >= replicaCount) {
-            int firstIndex = (int) (placedCount.getAndIncrement() % workers.size());
-            int lastGroupStart = (workers.size() / replicaCount - 1) * replicaCount;
-            int groupStart = Math.min(firstIndex - firstIndex % replicaCount, lastGroupStart);
-            int groupEnd = groupStart == lastGroupStart ? workers.size() : groupStart + replicaCount;
-            Collections.rotate(workers.subList(groupStart, groupEnd), groupStart - firstIndex);
-            Collections.rotate(workers, -groupStart);
-        }
-        List<Integer> preferredIds = new ArrayList<>();
-        List<Integer> otherIds = new ArrayList<>();
-        for (WorkerStatus worker : workers) {
-            if (worker.live()) {
-                boolean isPreferred = !health.isPenalized(worker.id()) && worker.getFreeDiskBytes() >= LOW_DISK_BYTES;
-                (isPreferred ? preferredIds : otherIds).add(worker.id());
-            }
-        }
-        preferredIds.addAll(otherIds);
-        return preferredIds;
+    /** Cycles through the preferred workers only, so that the share of a dead group does not all go to the next one. */
+    private int chooseFirstIndex(String tableName, List<WorkerStatus> workers) {
+        long position = cursors.getUnchecked(tableName).getAndIncrement();
+        int[] indexes = IntStream.range(0, workers.size())
+                .filter(index -> isPreferred(workers.get(index)))
+                .toArray();
+        return indexes.length == 0
+                ? Math.floorMod(position, workers.size())
+                : indexes[Math.floorMod(position, indexes.length)];
+    }
+
+    private boolean isPreferred(WorkerStatus worker) {
+        return worker.live() && !health.isPenalized(worker.id()) && worker.getFreeDiskBytes() >= LOW_DISK_BYTES;
+    }
+
+    /** Puts the worker at {@code firstIndex} first, then the rest of its group, then the following groups. */
+    private static void rotateToGroup(List<WorkerStatus> workers, int firstIndex, int groupSize) {
+        int lastGroupStart = (workers.size() / groupSize - 1) * groupSize;
+        int groupStart = Math.min(firstIndex - firstIndex % groupSize, lastGroupStart);
+        int groupEnd = groupStart == lastGroupStart ? workers.size() : groupStart + groupSize;
+        Collections.rotate(workers.subList(groupStart, groupEnd), groupStart - firstIndex);
+        Collections.rotate(workers, -groupStart);
     }
 }

@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.TableStatement;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects statements and the blocks that they write, and commits them as one catalog record. */
@@ -82,13 +84,22 @@ final class BlockTransaction implements Transaction {
         getPendingRows(tableName).append(rows);
     }
 
+    /** Buffered rows are deleted in memory and follow the tombstone, so a series of corrections shares one block. */
     @Override
     public synchronized long deleteRange(String tableName, KeyRange range) {
-        TableSnapshot table = getPendingRows(tableName).table;
-        try (ReadView view = openView()) {
-            long rowCount = view.aggregateRows(tableName, range, List.of()).rowCount();
-            statements.add(TableStatements.deleteRange(table, range));
-            return rowCount;
+        PendingRows pending = getPendingRows(tableName);
+        pending.awaitWrites();
+        // Replaying deletions of other ranges would make a long series of corrections cubic in its length.
+        List<TableStatement> relevantStatements = statements.stream()
+                .filter(statement -> !statement.hasDelete()
+                        || BlockMessages.fromMessage(statement.getDelete()).overlaps(range))
+                .toList();
+        try (ReadView view =
+                new SnapshotView(catalog, catalog.read().previewStatements(user, relevantStatements), client)) {
+            long storedRowCount =
+                    view.aggregateRows(tableName, range, List.of()).rowCount();
+            statements.add(TableStatements.deleteRange(pending.table, range));
+            return storedRowCount + pending.deleteBufferedRows(range);
         }
     }
 
@@ -102,7 +113,8 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public BlockTarget reserveBlock(String tableName) {
-        return placement.chooseTarget(createBlockId());
+        BlockId id = createBlockId();
+        return Retries.retryWhileUnavailable(() -> placement.chooseTarget(tableName, id));
     }
 
     @Override
@@ -114,7 +126,8 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized boolean hasWritten(String tableName) {
-        return pendingByTable.containsKey(tableName)
+        PendingRows pending = pendingByTable.get(tableName);
+        return (pending != null && !pending.isEmpty())
                 || statements.stream()
                         .anyMatch(statement -> statement.getTableName().equals(tableName));
     }
@@ -150,6 +163,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private PendingRows getPendingRows(String tableName) {
+        checkState(!isClosed, "the transaction has ended");
         return pendingByTable.computeIfAbsent(tableName, name -> {
             CatalogState state = previewStatements();
             state.checkOwner(user, state.getTable(name));
@@ -200,19 +214,37 @@ final class BlockTransaction implements Transaction {
         /** Waits until the rows are durable, makes them a statement, and returns their table. */
         TableSnapshot flush() {
             cutBlock();
+            awaitWrites();
+            return table;
+        }
+
+        /** Makes a statement of the blocks that have been cut, and leaves the buffer as it is. */
+        void awaitWrites() {
             if (!writes.isEmpty()) {
                 statements.add(TableStatements.appendBlocks(
                         table, writes.stream().map(Blocking::await).toList()));
                 writes.clear();
             }
-            return table;
+        }
+
+        int deleteBufferedRows(KeyRange range) {
+            RowBatch rows = buffer.build();
+            long[] keys = rows.getColumn(table.schema().timeColumnIndex()).getLongs();
+            RowBatch retained = rows.selectRows(IntStream.range(0, rows.getRowCount())
+                    .filter(index -> !range.contains(keys[index]))
+                    .toArray());
+            buffer.appendRows(retained, 0, retained.getRowCount());
+            return rows.getRowCount() - retained.getRowCount();
+        }
+
+        boolean isEmpty() {
+            return writes.isEmpty() && buffer.getRowCount() == 0;
         }
 
         private void cutBlock() {
             writes.stream().filter(Future::isDone).forEach(Blocking::await);
             if (buffer.getRowCount() > 0) {
-                writes.add(tables.startWrite(
-                        createBlockId(), buffer.build(), table.schema().timeColumnIndex()));
+                writes.add(tables.startWrite(createBlockId(), buffer.build(), table));
             }
         }
     }

@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.ImmutableList;
-import io.arimadb.common.TaskGroup;
+import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
-import io.arimadb.coordinator.table.TableReader.Page;
-import io.arimadb.coordinator.table.TableReader.Position;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,59 +13,53 @@ import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the sorted blocks by time. A block is opened only when the merge reaches its first key. */
+/**
+ * Merges the sorted blocks by time. A block joins the merge only when the merge reaches its first key, and the blocks
+ * in the merge share one memory budget. A rank is a key, complemented in a descending scan, so ranks always ascend.
+ */
 final class OrderedScan implements RowCursor {
-    private static final int MAX_BUFFERED_VALUE_COUNT = 1 << 22;
-    private static final int MAX_CONCURRENT_READS = 64;
-    private static final int BATCH_ROW_COUNT = 1 << 14;
+    /** For the current pages of all blocks. Their prefetched pages take as much again. */
+    private static final int BUFFER_BYTES = 48 << 20;
 
-    private final TableReader reader;
+    private static final int FIRST_PAGE_BYTES = 4 << 10;
+    private static final int PAGE_GROWTH_FACTOR = 4;
+    private static final int BATCH_BYTES = 256 << 10;
+
+    private final KeyRange range;
     private final boolean isDescending;
-    /** The requested columns, then the time column. */
-    private final List<Integer> columnIndexes;
+    /** Pages have the requested columns, then the time column. */
+    private final int keyColumnIndex;
 
-    private final int pageRowCount;
     private final RowBatch.Builder output;
-    private final PriorityQueue<BlockEntry> unopenedBlocks =
-            new PriorityQueue<>(Comparator.comparingLong(this::getFirstRank));
-    private final PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(Head::rank));
+    private final BlockQueue unreachedBlocks;
+    private final PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(head -> head.rank));
     private long remainingLimit;
 
-    /** The next row of an open block. Ranks ascend in the order of the scan. */
-    private record Head(Page page, int rowIndex, long rank) {}
-
     OrderedScan(TableReader reader, ScanRequest request) {
-        this.reader = reader;
+        range = request.range();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
-        columnIndexes = ImmutableList.<Integer>builder()
-                .addAll(request.columnIndexes())
-                .add(reader.table().schema().timeColumnIndex())
-                .build();
-        output = RowBatch.builder(columnIndexes.stream()
-                .map(reader.table().schema().getColumnTypes()::get)
-                .toList());
-        unopenedBlocks.addAll(reader.listBlocks());
-        pageRowCount = MAX_BUFFERED_VALUE_COUNT / columnIndexes.size() / Math.max(1, unopenedBlocks.size());
+        keyColumnIndex = request.columnIndexes().size();
         remainingLimit = request.limit();
+        TableSchema schema = reader.table().schema();
+        List<Integer> columnIndexes = new ArrayList<>(request.columnIndexes());
+        columnIndexes.add(schema.timeColumnIndex());
+        output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
+        var pageRequest = new ScanRequest(request.tableName(), columnIndexes, range, request.order(), request.limit());
+        unreachedBlocks = new BlockQueue(
+                ImmutableList.sortedCopyOf(Comparator.comparingLong(this::getFirstRank), reader.listBlocks()),
+                block -> new BlockScan(reader, block, pageRequest, FIRST_PAGE_BYTES));
     }
 
     @Override
     public @Nullable RowBatch readBatch() {
-        while (remainingLimit > 0 && output.getRowCount() < BATCH_ROW_COUNT && openReachedBlocks()) {
-            Head head = heads.remove();
-            output.appendRows(head.page.rows(), head.rowIndex, 1);
-            remainingLimit--;
-            if (head.rowIndex + 1 < head.page.rows().getRowCount()) {
-                addHead(head.page, head.rowIndex + 1);
-            } else if (!head.page.isLast() && remainingLimit > 0) {
-                addHead(readPage(head.page.end()), 0);
-            }
+        while (remainingLimit > 0 && output.getByteSize() < BATCH_BYTES && addReachedBlocks()) {
+            copyRun(heads.remove());
         }
         RowBatch rows = output.build();
         return rows.getRowCount() == 0
                 ? null
                 : new RowBatch(
-                        IntStream.range(0, columnIndexes.size() - 1)
+                        IntStream.range(0, keyColumnIndex)
                                 .mapToObj(rows::getColumn)
                                 .toList(),
                         rows.getRowCount());
@@ -73,38 +67,61 @@ final class OrderedScan implements RowCursor {
 
     @Override
     public void close() {
-        heads.clear();
+        heads.forEach(head -> head.scan.close());
+        unreachedBlocks.close();
     }
 
-    /** Opens every block that could hold the next row, and returns whether there is one. */
-    private boolean openReachedBlocks() {
-        while (!unopenedBlocks.isEmpty()
-                && (heads.isEmpty() || getFirstRank(unopenedBlocks.element()) < heads.element().rank)) {
-            long rank = getFirstRank(unopenedBlocks.element());
-            List<Position> starts = new ArrayList<>();
-            while (!unopenedBlocks.isEmpty() && getFirstRank(unopenedBlocks.element()) == rank) {
-                starts.add(new Position(unopenedBlocks.remove(), 0));
-            }
-            TaskGroup.mapConcurrently(starts, MAX_CONCURRENT_READS, this::readPage)
-                    .forEach(page -> addHead(page, 0));
+    /** Adds every block that could hold the next row, and returns whether there is a next row. */
+    private boolean addReachedBlocks() {
+        while (unreachedBlocks.peek() != null && (heads.isEmpty() || getUnreachedRank() < heads.element().rank)) {
+            addNextPage(unreachedBlocks.remove(), FIRST_PAGE_BYTES);
         }
         return !heads.isEmpty();
     }
 
-    private void addHead(Page page, int rowIndex) {
-        if (rowIndex < page.rows().getRowCount()) {
-            long key = page.rows().getLong(columnIndexes.size() - 1, rowIndex);
-            heads.add(new Head(page, rowIndex, isDescending ? ~key : key));
+    /** Copies the rows of {@code head}'s page that no row of another block precedes. */
+    private void copyRun(Head head) {
+        long maxRank = Math.min(getUnreachedRank(), heads.isEmpty() ? Long.MAX_VALUE : heads.element().rank);
+        long maxCount = Math.min(head.page.getRowCount() - head.rowIndex, remainingLimit);
+        int count = 1;
+        while (count < maxCount && getRank(head.page, head.rowIndex + count) <= maxRank) {
+            count++;
         }
+        output.appendRows(head.page, head.rowIndex, count);
+        remainingLimit -= count;
+        int rowIndex = head.rowIndex + count;
+        if (rowIndex < head.page.getRowCount()) {
+            heads.add(new Head(head.scan, head.pageByteCount, head.page, rowIndex, getRank(head.page, rowIndex)));
+        } else {
+            addNextPage(head.scan, head.pageByteCount);
+        }
+    }
+
+    private void addNextPage(BlockScan scan, int pageByteCount) {
+        int nextByteCount = Math.min(PAGE_GROWTH_FACTOR * pageByteCount, BUFFER_BYTES / (heads.size() + 1));
+        RowBatch page = scan.readPage(nextByteCount);
+        if (page != null) {
+            heads.add(new Head(scan, nextByteCount, page, 0, getRank(page, 0)));
+        }
+    }
+
+    private long getRank(RowBatch page, int rowIndex) {
+        long key = page.getLong(keyColumnIndex, rowIndex);
+        return isDescending ? ~key : key;
+    }
+
+    /** Returns a lower bound of the ranks in the blocks that have not joined the merge. */
+    private long getUnreachedRank() {
+        BlockScan scan = unreachedBlocks.peek();
+        return scan == null ? Long.MAX_VALUE : getFirstRank(scan.getBlock());
     }
 
     private long getFirstRank(BlockEntry block) {
         return isDescending
-                ? ~Math.min(block.keyRange().lastKey(), reader.range().lastKey())
-                : Math.max(block.keyRange().firstKey(), reader.range().firstKey());
+                ? ~Math.min(block.keyRange().lastKey(), range.lastKey())
+                : Math.max(block.keyRange().firstKey(), range.firstKey());
     }
 
-    private Page readPage(Position start) {
-        return reader.readPage(start, columnIndexes, isDescending, Math.min(pageRowCount, remainingLimit));
-    }
+    /** The next row of a block in the merge. */
+    private record Head(BlockScan scan, int pageByteCount, RowBatch page, int rowIndex, long rank) {}
 }

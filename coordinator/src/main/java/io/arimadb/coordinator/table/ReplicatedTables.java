@@ -5,6 +5,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRangeSet;
@@ -50,14 +51,16 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     }
 
     /** Sorts, encodes and replicates {@code rows} in the background. Blocks while too many bytes are in flight. */
-    Future<WrittenBlock> startWrite(BlockId id, RowBatch rows, int keyColumnIndex) {
+    Future<WrittenBlock> startWrite(BlockId id, RowBatch rows, TableSnapshot table) {
+        int keyColumnIndex = table.schema().timeColumnIndex();
         int byteCount = (int) Math.min(rows.getByteSize(), writeBudgetBytes);
         Blocking.acquire(writeBudget, byteCount);
         FutureTask<WrittenBlock> write = new FutureTask<>(() -> {
             EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
             KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
                     rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
-            return client.writeBlock(block, placement.chooseTarget(id)).toBuilder()
+            WrittenBlock written = Retries.retryWhileUnavailable(() -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+return written.toBuilder()
                     .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
                     .build();
         });

@@ -2,19 +2,29 @@ package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
+import io.arimadb.rpc.proto.AggregateBlocksResponse;
 import io.arimadb.rpc.proto.BlockAggregate;
+import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.ColumnAggregate;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Has the workers aggregate each block, and combines their results. */
 final class TableAggregator {
@@ -33,11 +43,11 @@ final class TableAggregator {
         groups.sort(Comparator.comparing(blocks -> blocks.getFirst().id()));
         int concurrency = REQUESTS_PER_WORKER
                 * Math.max(1, reader.client().membership().getLiveWorkers().size());
-        List<BlockAggregate> blocks =
-                TaskGroup.mapConcurrently(groups, concurrency, group -> aggregateBlocks(reader, group, columnIndexes))
-                        .stream()
-                        .flatMap(List::stream)
-                        .toList();
+        // In order of block id, so that a floating-point sum does not depend on placement.
+        Map<BlockId, BlockAggregate> results = new TreeMap<>();
+        TaskGroup.mapConcurrently(groups, concurrency, group -> aggregateGroup(reader, group, columnIndexes))
+                .forEach(results::putAll);
+        Collection<BlockAggregate> blocks = results.values();
         List<ColumnAggregates> columns = new ArrayList<>();
         for (int columnIndex : columnIndexes) {
             List<ColumnAggregate> parts = blocks.stream()
@@ -51,17 +61,40 @@ final class TableAggregator {
                 blocks.stream().mapToLong(BlockAggregate::getRowCount).sum(), columns);
     }
 
-    private static List<BlockAggregate> aggregateBlocks(
+    /** Falls back to one request per block, since each replica may lack a different block of the group. */
+    private static Map<BlockId, BlockAggregate> aggregateGroup(
             TableReader reader, List<BlockEntry> blocks, List<Integer> columnIndexes) {
-        AggregateBlocksRequest request = AggregateBlocksRequest.newBuilder()
+        try {
+            return reader.client()
+                    .readReplica(
+                            reader.replicaFinder().apply(blocks.getFirst().id()),
+                            stub -> aggregateBlocks(stub, reader, blocks, columnIndexes));
+        } catch (ArimadbException e) {
+            if (!e.isRetryable()) {
+                throw e;
+            }
+            Map<BlockId, BlockAggregate> results = new HashMap<>();
+            for (BlockEntry block : blocks) {
+                results.putAll(
+                        reader.readBlock(block, stub -> aggregateBlocks(stub, reader, List.of(block), columnIndexes)));
+            }
+            return results;
+        }
+    }
+
+    private static Map<BlockId, BlockAggregate> aggregateBlocks(
+            BlockServiceGrpc.BlockServiceBlockingStub stub,
+            TableReader reader,
+            List<BlockEntry> blocks,
+            List<Integer> columnIndexes) {
+        AggregateBlocksResponse response = stub.aggregateBlocks(AggregateBlocksRequest.newBuilder()
                 .addAllBlocks(Lists.transform(blocks, reader.table()::toVisibleBlock))
                 .addAllColumnIndexes(columnIndexes)
                 .setRange(BlockMessages.toMessage(reader.range()))
-                .build();
-        return reader.client()
-                .readReplica(
-                        reader.replicaFinder().apply(blocks.getFirst().id()), stub -> stub.aggregateBlocks(request))
-                .getBlocksList();
+                .build());
+        return IntStream.range(0, blocks.size())
+                .boxed()
+                .collect(Collectors.toMap(index -> blocks.get(index).id(), response::getBlocks));
     }
 
     private static ColumnAggregates combineParts(ColumnType type, List<ColumnAggregate> parts) {
