@@ -69,6 +69,11 @@ public final class Worker implements AutoCloseable {
         return new Worker(config);
     }
 
+    /** Returns the bound RPC port, which the system chooses if the configured one is 0. */
+    public int getPort() {
+        return server.getPort();
+    }
+
     public boolean isJoined() {
         return membership.isJoined();
     }

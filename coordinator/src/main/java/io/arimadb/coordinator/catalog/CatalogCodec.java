@@ -36,6 +36,7 @@ public final class CatalogCodec {
             message.addTransactionsBuilder()
                     .setId(transaction.id())
                     .setCoordinatorId(transaction.coordinatorId())
+                    .setPinnedSinceId(transaction.pinnedSinceId())
                     .addAllPinnedTableIds(transaction.pinnedTableIds());
         }
         TableCodec tableCodec = new TableCodec();
@@ -63,8 +64,8 @@ public final class CatalogCodec {
             state.workers = state.workers.putWorker(CatalogMessages.toWorker(worker));
         }
         for (StoredCatalog.Transaction open : message.getTransactionsList()) {
-            state.transactions = state.transactions.putTransaction(
-                    new OpenTransaction(open.getId(), open.getCoordinatorId(), open.getPinnedTableIdsList()));
+            state.transactions = state.transactions.putTransaction(new OpenTransaction(
+                    open.getId(), open.getCoordinatorId(), open.getPinnedTableIdsList(), open.getPinnedSinceId()));
         }
         message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
         message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));

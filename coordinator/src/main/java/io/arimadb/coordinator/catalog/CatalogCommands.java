@@ -83,6 +83,15 @@ public final class CatalogCommands {
                 .build();
     }
 
+    /** Begins a transaction that keeps a table's blocks as of {@code snapshot}, unless they are already released. */
+    public static CatalogCommand pinTable(CatalogState snapshot, long tableId) {
+        return CatalogCommand.newBuilder()
+                .setBeginTransaction(CatalogCommand.BeginTransaction.newBuilder()
+                        .addPinnedTableIds(tableId)
+                        .setPinnedSinceId(snapshot.transactions.lastId()))
+                .build();
+    }
+
     /**
      * Applies statements from {@link TableStatements} atomically and in order, adds 1 to the version of each table that
      * they change, and closes the transaction. A refused commit leaves the transaction open.

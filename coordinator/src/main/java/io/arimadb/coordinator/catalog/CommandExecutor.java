@@ -76,8 +76,11 @@ final class CommandExecutor {
 
     private void beginTransaction(CatalogCommand.BeginTransaction command) {
         result = next.transactions.lastId() + 1;
-        next.transactions = next.transactions.putTransaction(
-                new OpenTransaction(result, record.getCoordinatorId(), List.copyOf(command.getPinnedTableIdsList())));
+        next.transactions = next.transactions.putTransaction(new OpenTransaction(
+                result,
+                record.getCoordinatorId(),
+                List.copyOf(command.getPinnedTableIdsList()),
+                command.hasPinnedSinceId() ? command.getPinnedSinceId() : result));
     }
 
     private void changeReplicas(CatalogCommand.ChangeReplicas command) {

@@ -2,5 +2,9 @@ package io.arimadb.coordinator.catalog;
 
 import java.util.List;
 
-/** A transaction that may still commit its blocks. It belongs to the current boot of {@code coordinatorId}. */
-public record OpenTransaction(long id, int coordinatorId, List<Long> pinnedTableIds) {}
+/**
+ * A transaction that may still commit its blocks. It belongs to the current boot of {@code coordinatorId}.
+ *
+ * @param pinnedSinceId the pins cover the blocks retired after the transaction with this id began
+ */
+public record OpenTransaction(long id, int coordinatorId, List<Long> pinnedTableIds, long pinnedSinceId) {}

@@ -41,7 +41,7 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
 
     boolean isPinned(RetiredBlock block) {
         return open.values().stream()
-                .anyMatch(transaction -> transaction.id() <= block.lastTransactionId()
+                .anyMatch(transaction -> transaction.pinnedSinceId() <= block.lastTransactionId()
                         && transaction.pinnedTableIds().contains(block.tableId()));
     }
 }

@@ -178,7 +178,7 @@ final class BlockTransaction implements Transaction {
     private long getTransactionId() {
         checkState(!isClosed, "the transaction has ended");
         if (transactionId == null) {
-            transactionId = LoggedTransactions.begin(catalog, List.of());
+            transactionId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction());
         }
         return transactionId;
     }

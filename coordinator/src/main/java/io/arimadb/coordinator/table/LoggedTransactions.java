@@ -5,8 +5,8 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,9 +19,9 @@ final class LoggedTransactions {
     private LoggedTransactions() {}
 
     /** If the caller is interrupted, the transaction is aborted as soon as its id is known. */
-    static long begin(Catalog catalog, Collection<Long> pinnedTableIds) {
-        CompletableFuture<Long> id = CompletableFuture.supplyAsync(
-                () -> catalog.execute(CatalogCommands.beginTransaction(pinnedTableIds)), Thread::startVirtualThread);
+    static long begin(Catalog catalog, CatalogCommand beginCommand) {
+        CompletableFuture<Long> id =
+                CompletableFuture.supplyAsync(() -> catalog.execute(beginCommand), Thread::startVirtualThread);
         try {
             return Blocking.await(id);
         } catch (ArimadbException e) {

@@ -4,8 +4,8 @@ import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRangeSet;
@@ -59,8 +59,9 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
             EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
             KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
                     rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
-            WrittenBlock written = Retries.retryWhileUnavailable(() -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
-return written.toBuilder()
+            WrittenBlock written = Retries.retryWhileUnavailable(
+                    () -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+            return written.toBuilder()
                     .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
                     .build();
         });

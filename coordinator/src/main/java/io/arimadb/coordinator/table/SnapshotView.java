@@ -3,6 +3,7 @@ package io.arimadb.coordinator.table;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.KeyRange;
@@ -81,7 +82,7 @@ final class SnapshotView implements ReadView {
     private void pinUntilClosed(long tableId) {
         try {
             if (!closed.await(PIN_DELAY_SECONDS, TimeUnit.SECONDS)) {
-                long transactionId = LoggedTransactions.begin(catalog, List.of(tableId));
+                long transactionId = LoggedTransactions.begin(catalog, CatalogCommands.pinTable(state, tableId));
                 closed.await();
                 LoggedTransactions.abortInBackground(catalog, transactionId);
             }

@@ -7,13 +7,15 @@ import java.net.Socket;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** A loopback proxy for the calls from one coordinator to another. While paused, it delays all bytes. */
-final class PausableLink implements AutoCloseable {
+/** A loopback proxy for the calls to one node. While paused, it delays all bytes. */
+public final class PausableLink implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean paused;
+    private volatile int targetPort;
 
-    PausableLink(int targetPort) throws IOException {
+    public PausableLink(int initialTargetPort) throws IOException {
+        targetPort = initialTargetPort;
         var _ = threads.submit(() -> {
             while (true) {
                 Socket client = listener.accept();
@@ -22,11 +24,15 @@ final class PausableLink implements AutoCloseable {
         });
     }
 
-    int getPort() {
+    public void setTargetPort(int port) {
+        targetPort = port;
+    }
+
+    public int getPort() {
         return listener.getLocalPort();
     }
 
-    void setPaused(boolean isPaused) {
+    public void setPaused(boolean isPaused) {
         paused = isPaused;
     }
 

@@ -1,0 +1,146 @@
+package io.arimadb.coordinator.table;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.raft.PausableLink;
+import io.arimadb.coordinator.membership.HeartbeatMembership;
+import io.arimadb.coordinator.membership.MembershipService;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BlockIdList;
+import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.storage.BlockId;
+import io.arimadb.worker.Worker;
+import io.arimadb.worker.WorkerConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+
+/** One coordinator on an in-memory catalog, with real workers in this JVM. Worker ids count from 1. */
+public final class InProcessCluster implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private static final String HOST = "127.0.0.1";
+    private static final int SEGMENT_COUNT = 2;
+    private static final long MEMORY_BUDGET_BYTES = 64 << 20;
+
+    public final InMemoryCatalog catalog;
+    public final HeartbeatMembership membership;
+    public final BlockClient client;
+    public final BlockPlacement placement;
+    public final ReplicatedTables tables;
+
+    private final Path directory;
+    private final RpcChannels channels = new RpcChannels(null);
+    private final RpcServer server;
+    /** Each worker is advertised at its link, and so keeps its address across restarts. */
+    private final List<PausableLink> links = new ArrayList<>();
+
+    private final Map<Integer, Worker> runningWorkers = new HashMap<>();
+
+    public InProcessCluster(Path directory, int workerCount, int replicationFactor) throws IOException {
+        this.directory = directory;
+        catalog = new InMemoryCatalog(replicationFactor);
+        membership = new HeartbeatMembership(catalog);
+        client = new BlockClient(new WorkerDirectory(channels), membership, new WorkerHealth());
+        placement = new BlockPlacement(catalog, membership, client.health());
+        tables = new ReplicatedTables(catalog, client, placement);
+        server =
+                RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));
+        for (int i = 0; i < workerCount; i++) {
+            addWorker();
+        }
+    }
+
+    public Transaction begin() {
+        return tables.begin(User.FIRST_ADMINISTRATOR);
+    }
+
+    public NodeAddress getCoordinatorAddress() {
+        return new NodeAddress(HOST, server.getPort());
+    }
+
+    public Path getDataDirectory(int workerId) {
+        return directory.resolve("worker-" + workerId);
+    }
+
+    public void addWorker() throws IOException {
+        links.add(new PausableLink(0));
+        startWorker(links.size());
+    }
+
+    public void startWorker(int workerId) {
+        startWorker(workerId, 0);
+    }
+
+    /** Starts a stopped worker and waits until it is live. */
+    public void startWorker(int workerId, long diskBudgetBytes) {
+        PausableLink link = links.get(workerId - 1);
+        Worker worker = Worker.start(new WorkerConfig(
+                getDataDirectory(workerId),
+                new NodeAddress(HOST, 0),
+                new NodeAddress(HOST, link.getPort()),
+                List.of(getCoordinatorAddress()),
+                SEGMENT_COUNT,
+                MEMORY_BUDGET_BYTES,
+                diskBudgetBytes,
+                null));
+        link.setTargetPort(worker.getPort());
+        runningWorkers.put(workerId, worker);
+        waitUntil(() -> membership.isLive(workerId));
+    }
+
+    /** Stops a worker and waits until the coordinator has noticed. */
+    public void stopWorker(int workerId) {
+        links.get(workerId - 1).setTargetPort(0);
+        runningWorkers.remove(workerId).close();
+        waitUntil(() -> !membership.isLive(workerId));
+    }
+
+    /** Delays all calls to a worker. Its heartbeats continue, so it stays live. */
+    public void setPaused(int workerId, boolean isPaused) {
+        links.get(workerId - 1).setPaused(isPaused);
+    }
+
+    public void deleteDataDirectory(int workerId) throws IOException {
+        MoreFiles.deleteRecursively(getDataDirectory(workerId), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** Returns the blocks that a running worker holds. */
+    public List<BlockId> listBlocks(int workerId) {
+        BlockIdList list = Retries.retryWhileUnavailable(
+                () -> RpcCalls.call(() -> client.getStub(workerId).listBlocks(ListBlocksRequest.getDefaultInstance())));
+        return Lists.transform(list.getIdsList(), BlockMessages::fromMessage);
+    }
+
+    public static void waitUntil(Callable<Boolean> condition) {
+        await().pollInterval(Duration.ofMillis(10)).atMost(TIMEOUT).until(condition);
+    }
+
+    @Override
+    public void close() throws IOException {
+        catalog.close();
+        tables.close();
+        runningWorkers.values().forEach(Worker::close);
+        server.close();
+        channels.close();
+        for (PausableLink link : links) {
+            link.close();
+        }
+    }
+}
