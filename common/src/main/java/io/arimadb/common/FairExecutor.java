@@ -80,11 +80,19 @@ public final class FairExecutor implements AutoCloseable {
     }
 
     private void runTasks() {
-        for (Task<?> task = takeTask(); task != null; task = takeTask()) {
-            long startNanos = System.nanoTime();
-            task.run();
-            finishTask(task.queue, System.nanoTime() - startNanos);
+        while (runNextTask()) {}
+    }
+
+    /** A method of its own, so that the stack of an idle thread does not keep its last task and result reachable. */
+    private boolean runNextTask() {
+        Task<?> task = takeTask();
+        if (task == null) {
+            return false;
         }
+        long startNanos = System.nanoTime();
+        task.run();
+        finishTask(task.queue, System.nanoTime() - startNanos);
+        return true;
     }
 
     private synchronized @Nullable Task<?> takeTask() {

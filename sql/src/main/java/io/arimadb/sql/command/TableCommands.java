@@ -66,6 +66,14 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         return TableSchema.of(columns, create.timeColumnName());
     }
 
+    public String ignoreIndex(Statement.CreateIndex create) {
+        Column timeColumn =
+                context.getTransaction().getWritableSchema(create.tableName()).getTimeColumn();
+        context.sendNotice("CREATE INDEX has no effect; table \"%s\" is indexed only by its time column \"%s\""
+                .formatted(create.tableName(), timeColumn.name()));
+        return "CREATE INDEX";
+    }
+
     public String dropTables(Statement.DropTables drop) {
         for (String tableName : drop.tableNames()) {
             if (drop.ifExists() && !hasTable(tableName)) {

@@ -29,6 +29,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
                 new SessionCommands(session, settings).planCommand(command, declaredTypes);
             case Statement.CreateTable create -> Plan.ofCommand(() -> tables.createTable(create));
             case Statement.CreateTableAs create -> tables.planCreateTableAs(create, declaredTypes);
+            case Statement.CreateIndex create -> Plan.ofCommand(() -> tables.ignoreIndex(create));
             case Statement.DropTables drop -> Plan.ofCommand(() -> tables.dropTables(drop));
             case Statement.Truncate truncate -> Plan.ofCommand(() -> tables.truncateTables(truncate));
             case Statement.InsertValues insert -> inserts.planInsertValues(insert, declaredTypes);

@@ -77,6 +77,9 @@ public sealed interface Statement {
             boolean withData)
             implements WriteStatement {}
 
+    /** CREATE INDEX, which pandas sends by default. It has no effect. */
+    record CreateIndex(String tableName) implements WriteStatement {}
+
     /** DROP TABLE. */
     record DropTables(List<String> tableNames, boolean ifExists) implements WriteStatement {}
 

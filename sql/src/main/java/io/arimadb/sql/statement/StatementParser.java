@@ -101,8 +101,19 @@ public final class StatementParser {
         if (cursor.acceptWords("table") || cursor.acceptWords("unlogged", "table")) {
             return new CreateTableParser(cursor).parseCreateTable();
         }
+        if (cursor.acceptWords("index")) {
+            return parseCreateIndex(cursor);
+        }
         expectUser(cursor, cursor.acceptWords("or", "replace") ? "CREATE OR REPLACE" : "CREATE");
         return new UserParser(cursor).parseCreateUser();
+    }
+
+    private static Statement parseCreateIndex(TokenCursor cursor) {
+        cursor.readUntil(token -> token.isWord("on"));
+        cursor.expectWords("on");
+        String tableName = cursor.readTableName();
+        cursor.readUntil(_ -> false);
+        return new Statement.CreateIndex(tableName);
     }
 
     private static Statement parseAlter(TokenCursor cursor) {
@@ -141,9 +152,7 @@ public final class StatementParser {
 
     /** Compaction is automatic and there are no planner statistics, but load scripts often end with these commands. */
     private static Statement parseMaintenance(TokenCursor cursor, String command) {
-        while (!cursor.isAtEnd()) {
-            cursor.readToken();
-        }
+        cursor.readUntil(_ -> false);
         return new Statement.NoOperation(Ascii.toUpperCase(command));
     }
 }

@@ -168,6 +168,7 @@ final class TokenCursor {
     }
 
     /** Consumes and returns the tokens before the first terminator outside brackets, or an unmatched closing bracket. */
+    @CanIgnoreReturnValue
     TokenCursor readUntil(Predicate<Token> isTerminator) {
         int firstIndex = position;
         for (int depth = 0; !isAtEnd(); position++) {

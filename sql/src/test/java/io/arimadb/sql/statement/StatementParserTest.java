@@ -28,6 +28,7 @@ class StatementParserTest {
                 "DECLARE c NO SCROLL CURSOR WITHOUT HOLD FOR SELECT 1",
                 "FETCH FORWARD 10 FROM c",
                 "CREATE USER a WITH LOGIN SUPERUSER ENCRYPTED PASSWORD 'x'",
+                "CREATE INDEX IF NOT EXISTS i ON t USING btree (a)",
                 "DROP TABLE IF EXISTS a, b CASCADE"
             })
     void parsesValidStatementAndRefusesMutationsCleanly(String sql) {
@@ -67,7 +68,7 @@ class StatementParserTest {
             CREATE TABLE t (a serial)                          | serial
             CREATE TABLE t (a int, b float8[])                 | float8[]
             CREATE TEMP TABLE t (a int)                        | CREATE TEMP
-            CREATE INDEX i ON t (a)                            | CREATE INDEX
+            CREATE UNIQUE INDEX i ON t (a)                     | CREATE UNIQUE
             ALTER TABLE t ADD b int                            | ALTER TABLE
             INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING    | ON CONFLICT
             INSERT INTO t SELECT 1 RETURNING a                 | RETURNING
