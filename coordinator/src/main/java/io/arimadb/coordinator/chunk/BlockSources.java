@@ -24,10 +24,16 @@ public final class BlockSources {
     private final TableSnapshot snapshot;
     private final KeyRangeSet keys;
     private final WorkerSet workers;
+    private final WorkerSet preferences;
     private final Map<List<Integer>, List<VisibleEntry>> blocksByReplicas = new LinkedHashMap<>();
 
-    /** Throws {@code UNAVAILABLE} if one of the blocks has no live replica. */
-    public BlockSources(ChunkCluster cluster, TableSnapshot snapshot, KeyRangeSet keys) {
+    /**
+     * Throws {@code UNAVAILABLE} if one of the blocks has no live replica.
+     *
+     * @param preferences its preferred workers are tried first
+     */
+    public BlockSources(ChunkCluster cluster, TableSnapshot snapshot, KeyRangeSet keys, WorkerSet preferences) {
+        this.preferences = preferences;
         this.snapshot = snapshot;
         this.keys = keys;
         this.workers = cluster.getWorkers();
@@ -62,13 +68,24 @@ public final class BlockSources {
                     .toList();
             if (!overlapping.isEmpty()) {
                 int firstIndex = replicas.contains(readerId) ? replicas.indexOf(readerId) : readerId;
-                sources.add(toMessage(orderReplicas(replicas, firstIndex), overlapping));
+                sources.add(addRelay(toMessage(orderReplicas(replicas, firstIndex), overlapping), readerId));
             }
         });
         Collections.rotate(
                 sources,
                 readerId * sources.size() / Math.max(1, workers.getLiveWorkers().size()));
         return sources;
+    }
+
+    private BlockSource addRelay(BlockSource source, int readerId) {
+        int workerCount = workers.getLiveWorkers().size();
+        int sourceId = source.getWorkerIds(0);
+        int relayId = Relays.findRowRelay(readerId, sourceId, workerCount);
+        boolean usesRelay = workerCount >= Relays.TWO_STAGE_WORKER_COUNT
+                && relayId != readerId
+                && relayId != sourceId
+                && preferences.isPreferred(relayId);
+        return usesRelay ? source.toBuilder().setRelayWorkerId(relayId).build() : source;
     }
 
     private void addBlock(BlockEntry block, List<Integer> replicas) {
@@ -94,7 +111,8 @@ public final class BlockSources {
     private List<Integer> orderReplicas(List<Integer> replicas, int firstIndex) {
         List<Integer> rotated = new ArrayList<>(replicas);
         Collections.rotate(rotated, -firstIndex);
-        return ImmutableList.sortedCopyOf(Comparator.comparing(workerId -> !workers.isPreferred(workerId)), rotated);
+        return ImmutableList.sortedCopyOf(
+                Comparator.comparing(workerId -> !preferences.isPreferred(workerId)), rotated);
     }
 
     private static BlockSource toMessage(List<Integer> workerIds, List<VisibleEntry> blocks) {

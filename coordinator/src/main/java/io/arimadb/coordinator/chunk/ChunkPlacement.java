@@ -143,7 +143,7 @@ final class ChunkPlacement {
         }
         List<Chunk> allAbsent =
                 absentByWorker.values().stream().flatMap(List::stream).toList();
-        BlockSources sources = new BlockSources(cluster, context.getSnapshot(), getKeys(allAbsent));
+        BlockSources sources = new BlockSources(cluster, context.getSnapshot(), getKeys(allAbsent), workers);
         absentByWorker.forEach((workerId, absent) -> {
             long bootId = workers.getStatus(workerId).bootId();
             FutureTask<?> build =
@@ -158,6 +158,7 @@ final class ChunkPlacement {
         try {
             BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
                     .setQueueKey(context.getQueueKey())
+                    .setWorkerId(workerId)
                     .addAllSources(sources.listForReader(workerId, getKeys(chunks)));
             chunks.forEach(chunk -> request.addChunks(
                     PlannedChunk.newBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount)));

@@ -11,10 +11,12 @@ import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class JobExecution {
     private final Outage outage;
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final TaskGroup<Attempt> tasks = new TaskGroup<>();
+    private final List<RelayGroup> relayGroups = new ArrayList<>();
     private final Set<Attempt> runningAttempts = new LinkedHashSet<>();
     /** Workers that failed or were late in this job. */
     private final Set<Integer> avoidedWorkerIds = new HashSet<>();
@@ -73,6 +76,8 @@ final class JobExecution {
                     nextLatenessCheckNanos = System.nanoTime() + LATENESS_CHECK_INTERVAL.toNanos();
                 }
             }
+        } finally {
+            relayGroups.forEach(RelayGroup::close);
         }
         runningAttempts.stream()
                 .filter(attempt -> attempt.late)
@@ -84,18 +89,39 @@ final class JobExecution {
         unassignedIndexes.and(remainingIndexes);
         WorkerSet workers = cluster.getWorkersExcept(avoidedWorkerIds);
         try {
-            for (Assignment assignment : placement.assignChunks(
-                    context, chunks, unassignedIndexes.stream().boxed().toList(), workers)) {
-                Attempt attempt = new Attempt(
-                        assignment, workers.getStatus(assignment.workerId()).coreCount());
+            List<Attempt> attempts =
+                    placement
+                            .assignChunks(
+                                    context,
+                                    chunks,
+                                    unassignedIndexes.stream().boxed().toList(),
+                                    workers)
+                            .stream()
+                            .map(assignment -> new Attempt(
+                                    assignment,
+                                    workers.getStatus(assignment.workerId()).coreCount()))
+                            .toList();
+            formRelayGroups(attempts.stream()
+                    .filter(attempt -> attempt.assignment.builds().isEmpty())
+                    .toList());
+            for (Attempt attempt : attempts) {
                 runningAttempts.add(attempt);
-                assignedChunkCount += assignment.indexes().size();
+                assignedChunkCount += attempt.assignment.indexes().size();
                 tasks.start(attempt::execute);
             }
             unassignedIndexes.clear();
         } catch (ArimadbException e) {
             avoidedWorkerIds.clear();
             delayRetry(e);
+        }
+    }
+
+    private void formRelayGroups(List<Attempt> attempts) {
+        if (attempts.size() >= Relays.TREE_MERGE_WORKER_COUNT) {
+            for (List<Attempt> members : Lists.partition(attempts, Relays.getGroupSize(attempts.size()))) {
+                relayGroups.add(new RelayGroup(cluster.client(), members.size()));
+                members.forEach(attempt -> attempt.relayGroup = relayGroups.getLast());
+            }
         }
     }
 
@@ -188,6 +214,9 @@ final class JobExecution {
         boolean late;
 
         @Nullable
+        RelayGroup relayGroup;
+
+        @Nullable
         ProcessChunksResponse response;
 
         @Nullable
@@ -208,7 +237,9 @@ final class JobExecution {
                 ProcessChunksRequest request = job.createRequest(assignment.indexes())
                         .setQueueKey(context.getQueueKey())
                         .build();
-                response = cluster.client().call(getWorkerId(), stub -> stub.processChunks(request));
+                response = Optional.ofNullable(relayGroup)
+                        .flatMap(group -> group.call(getWorkerId(), request))
+                        .orElseGet(() -> cluster.client().call(getWorkerId(), stub -> stub.processChunks(request)));
             } catch (ArimadbException e) {
                 failure = e;
             }

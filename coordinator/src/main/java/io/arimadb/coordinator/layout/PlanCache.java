@@ -77,8 +77,9 @@ final class PlanCache {
 
     private long[] countKeys(SeriesContext context, List<KeyGrid> grids) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
-        List<BlockSource> sources =
-                new BlockSources(cluster, context.getSnapshot(), new KeyRangeSet(intervals)).splitBetweenReplicas();
+        List<BlockSource> sources = new BlockSources(
+                        cluster, context.getSnapshot(), new KeyRangeSet(intervals), cluster.getWorkers())
+                .splitBetweenReplicas();
         List<CountKeysResponse> responses = TaskGroup.mapConcurrently(sources, source -> {
             CountKeysRequest request = CountKeysRequest.newBuilder()
                     .setQueueKey(context.getQueueKey())

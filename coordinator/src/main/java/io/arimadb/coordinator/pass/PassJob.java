@@ -40,6 +40,7 @@ final class PassJob implements ChunkJob {
     public void acceptResponse(ProcessChunksResponse response) {
         if (response.getPassId().equals(passId)) {
             response.getNodesList().stream()
+                    .filter(node -> !tree.containsChunks(node.getFirstChunkIndex(), node.getChunkCount()))
                     .map(MergeNode::fromMessage)
                     .filter(sequence::matchesNode)
                     .forEach(tree::addNode);
@@ -48,7 +49,7 @@ final class PassJob implements ChunkJob {
 
     @Override
     public boolean isDone(int index) {
-        return tree.containsChunk(index);
+        return tree.containsChunks(index, 1);
     }
 
     MergeNode getRoot() {

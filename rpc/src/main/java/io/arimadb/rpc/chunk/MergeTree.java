@@ -26,7 +26,7 @@ public final class MergeTree {
                 "%s chunks from index %s are not a subtree",
                 chunkCount,
                 firstIndex);
-        if (getCoveredEndIndex(firstIndex) >= node.getEndChunkIndex()) {
+        if (containsChunks(firstIndex, chunkCount)) {
             return;
         }
         nodesByFirstIndex.subMap(firstIndex, node.getEndChunkIndex()).clear();
@@ -38,8 +38,9 @@ public final class MergeTree {
         }
     }
 
-    public boolean containsChunk(int chunkIndex) {
-        return getCoveredEndIndex(chunkIndex) > chunkIndex;
+    /** Returns whether one node covers all these chunks. */
+    public boolean containsChunks(int firstIndex, int chunkCount) {
+        return getCoveredEndIndex(firstIndex) >= firstIndex + chunkCount;
     }
 
     /** Returns the largest complete subtrees, in order. */

@@ -49,7 +49,7 @@ class MergeTreeTest {
     @Example
     void refusesARootWithAMissingChunk() {
         MergeTree tree = createTree(List.of(createLeaf(0, 1), createLeaf(2, 1)));
-        assertThat(tree.containsChunk(1)).isFalse();
+        assertThat(tree.containsChunks(1, 1)).isFalse();
         assertThatThrownBy(() -> tree.getRoot(3)).hasMessage("merged 2 chunks, expected 3");
     }
 

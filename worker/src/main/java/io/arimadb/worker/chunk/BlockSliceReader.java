@@ -16,8 +16,6 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
-import io.arimadb.storage.codec.ByteWriter;
-import io.arimadb.storage.codec.KeyValueCodec;
 import io.arimadb.worker.block.BlockStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +37,7 @@ final class BlockSliceReader {
         AtomicLongArray rowCounts = new AtomicLongArray(intervals.size());
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
             Block block = blockStore.open(source.id);
-            BlockReader reader = new BlockReader();
+            BlockReader reader = Scratch.acquire().reader();
             for (int i = 0; i < intervals.size(); i++) {
                 if (intervals.get(i).overlaps(block.getKeyRange())) {
                     rowCounts.addAndGet(i, reader.countRows(block, intervals.get(i), source.deletedRanges));
@@ -65,19 +63,28 @@ final class BlockSliceReader {
                 .build();
     }
 
+    /** Appends the rows of a range to the scratch pairs, on the calling thread. */
+    void readRows(List<BlockRun> blocks, int columnIndex, KeyRange range, Scratch scratch) {
+        listBlocks(blocks).forEach(source -> readRows(source, columnIndex, range, scratch));
+    }
+
+    private void readRows(SourceBlock source, int columnIndex, KeyRange range, Scratch scratch) {
+        scratch.reader()
+                .readPairs(blockStore.open(source.id), columnIndex, range, source.deletedRanges, scratch.pairs());
+    }
+
     private ByteString encodeRows(List<SourceBlock> blocks, int columnIndex, KeyRange range) {
-        BlockReader reader = new BlockReader();
-        KeyValueBuffer pairs = new KeyValueBuffer();
-        KeyValueCodec codec = new KeyValueCodec();
-        ByteWriter output = new ByteWriter();
+        Scratch scratch = Scratch.acquire();
+        KeyValueBuffer pairs = scratch.pairs();
         for (SourceBlock source : blocks) {
             pairs.clear();
-            reader.readPairs(blockStore.open(source.id), columnIndex, range, source.deletedRanges, pairs);
+            readRows(source, columnIndex, range, scratch);
             if (pairs.size() > 0) {
-                codec.encode(pairs, 0, pairs.size(), output);
+                scratch.codec().encode(pairs, 0, pairs.size(), scratch.output());
             }
         }
-        return ByteString.copyFrom(output.getBytes(), 0, output.size());
+        return ByteString.copyFrom(
+                scratch.output().getBytes(), 0, scratch.output().size());
     }
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {

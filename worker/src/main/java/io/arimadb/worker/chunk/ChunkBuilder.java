@@ -2,73 +2,102 @@ package io.arimadb.worker.chunk;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.FetchRowsRequest;
-import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.storage.KeyValueBuffer;
-import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.codec.ByteReader;
-import io.arimadb.storage.codec.KeyValueCodec;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
 /** The receiving side of a redistribution: pulls each chunk's rows from the workers that store them, and sorts them. */
 final class ChunkBuilder {
-    private static final int BATCH_ROWS = 1 << 21;
-    private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
+    /** A batch has enough rows for each source to send a message of a few hundred kilobytes. */
+    private static final int BATCH_ROWS_PER_SOURCE = 1 << 16;
+
+    private static final int MIN_BATCH_ROWS = 1 << 20;
+    private static final int MAX_BATCH_ROWS = 1 << 22;
+    /** Encoded rows, at up to 16 bytes each, then take at most a sixth of the heap. */
+    private static final int HEAP_BYTES_PER_FETCHED_ROW = 96;
 
     private final ChunkStore store;
-    private final ChunkClient peers;
+    private final BlockSliceReader sliceReader;
+    private final RowFetcher fetcher;
     private final FairExecutor executor;
-    private final Semaphore batchPermits;
+    private final Semaphore rowPermits = new Semaphore(
+            Math.clamp(
+                    Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FETCHED_ROW, MAX_BATCH_ROWS, Integer.MAX_VALUE),
+            true);
 
-    ChunkBuilder(ChunkStore store, ChunkClient peers, FairExecutor executor) {
+    ChunkBuilder(ChunkStore store, BlockSliceReader sliceReader, RowFetcher fetcher, FairExecutor executor) {
         this.store = store;
-        this.peers = peers;
+        this.sliceReader = sliceReader;
+        this.fetcher = fetcher;
         this.executor = executor;
-        this.batchPermits = new Semaphore(executor.getThreadCount() + 1, true);
     }
 
     BuildChunksResponse buildChunks(BuildChunksRequest request) {
-        Map<PlannedChunk, Long> byteCounts = new ConcurrentHashMap<>();
-        TaskGroup.mapConcurrently(splitIntoBatches(request.getChunksList()), batch -> {
-            Blocking.acquire(batchPermits, 1);
-            try {
-                buildBatch(request, batch, byteCounts);
-                return batch;
-            } finally {
-                batchPermits.release();
-            }
-        });
+        Map<PlannedChunk, Long> byteCounts = new HashMap<>();
+        Map<Boolean, List<BlockSource>> sourcesByLocality = request.getSourcesList().stream()
+                .collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == request.getWorkerId()));
+        // More batches than threads, so that fetching overlaps sorting.
+        TaskGroup.mapConcurrently(splitIntoBatches(request), executor.getThreadCount() + 2, batch -> {
+                    int rowCount = batch.stream()
+                            .mapToInt(PlannedChunk::getStoredRowCount)
+                            .sum();
+                    Blocking.acquire(rowPermits, rowCount);
+                    try {
+                        return buildBatch(
+                                request.getQueueKey(),
+                                batch,
+                                sourcesByLocality.getOrDefault(true, List.of()),
+                                sourcesByLocality.getOrDefault(false, List.of()));
+                    } catch (ArimadbException e) {
+                        if (!e.isRetryable()) {
+                            throw e;
+                        }
+                        // A local block may be corrupt or missing, and a fetch falls back on its other replicas.
+                        return buildBatch(request.getQueueKey(), batch, List.of(), request.getSourcesList());
+                    } finally {
+                        rowPermits.release(rowCount);
+                    }
+                })
+                .forEach(byteCounts::putAll);
         return BuildChunksResponse.newBuilder()
                 .addAllFetchedByteCounts(
                         Lists.transform(request.getChunksList(), chunk -> byteCounts.getOrDefault(chunk, 0L)))
                 .build();
     }
 
-    private List<List<PlannedChunk>> splitIntoBatches(List<PlannedChunk> chunks) {
+    private List<List<PlannedChunk>> splitIntoBatches(BuildChunksRequest request) {
+        int batchRows =
+                Math.clamp((long) request.getSourcesCount() * BATCH_ROWS_PER_SOURCE, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
         List<List<PlannedChunk>> batches = new ArrayList<>();
         long rowCount = 0;
-        for (PlannedChunk chunk : chunks) {
+        for (PlannedChunk chunk : request.getChunksList()) {
             if (store.containsChunk(chunk.getId())) {
                 continue;
             }
-            if (batches.isEmpty() || rowCount + chunk.getStoredRowCount() > BATCH_ROWS) {
+            if (batches.isEmpty() || rowCount + chunk.getStoredRowCount() > batchRows) {
                 batches.add(new ArrayList<>());
                 rowCount = 0;
             }
@@ -78,49 +107,51 @@ final class ChunkBuilder {
         return batches;
     }
 
-    private void buildBatch(BuildChunksRequest request, List<PlannedChunk> batch, Map<PlannedChunk, Long> byteCounts) {
+    /** Returns the bytes that each chunk received. */
+    private Map<PlannedChunk, Long> buildBatch(
+            String queueKey,
+            List<PlannedChunk> batch,
+            List<BlockSource> localSources,
+            List<BlockSource> remoteSources) {
         FetchRowsRequest template = FetchRowsRequest.newBuilder()
-                .setQueueKey(request.getQueueKey())
+                .setQueueKey(queueKey)
                 .setColumnIndex(batch.getFirst().getId().getColumnIndex())
                 .addAllRanges(Lists.transform(batch, chunk -> chunk.getId().getInterval()))
                 .build();
-        List<FetchRowsResponse> responses = TaskGroup.mapConcurrently(request.getSourcesList(), source -> {
-            FetchRowsRequest fetch =
-                    template.toBuilder().addAllBlocks(source.getBlocksList()).build();
-            return peers.callAny(source.getWorkerIdsList(), HEDGE_DELAY, stub -> stub.fetchRows(fetch));
-        });
-        List<Callable<PlannedChunk>> sorts = new ArrayList<>();
-        for (int i = 0; i < batch.size(); i++) {
-            int rangeIndex = i;
-            PlannedChunk chunk = batch.get(i);
-            List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
-            byteCounts.put(chunk, parts.stream().mapToLong(ByteString::size).sum());
-            sorts.add(() -> {
-                store.addChunk(chunk.getId(), sortRows(chunk, parts), false);
-                return chunk;
-            });
-        }
-        executor.callAll(request.getQueueKey(), sorts);
+        List<ByteString> fetchedRows =
+                fetcher.fetchRows(template, remoteSources).getEncodedRowsList();
+        List<Callable<Map.Entry<PlannedChunk, Long>>> sorts = new ArrayList<>();
+        Streams.forEachPair(
+                batch.stream(),
+                fetchedRows.stream(),
+                (chunk, rows) -> sorts.add(() -> Map.entry(chunk, buildChunk(chunk, localSources, rows))));
+        return ImmutableMap.copyOf(executor.callAll(queueKey, sorts));
     }
 
-    private static ChunkContents sortRows(PlannedChunk chunk, List<ByteString> parts) {
-        KeyValueBuffer pairs = new KeyValueBuffer();
+    /** Returns the fetched bytes, plus the size of the values that were read from local blocks. */
+    private long buildChunk(PlannedChunk chunk, List<BlockSource> localSources, ByteString fetchedRows) {
+        Scratch scratch = Scratch.acquire();
+        KeyValueBuffer pairs = scratch.pairs();
         pairs.reserve(chunk.getStoredRowCount());
-        KeyValueCodec codec = new KeyValueCodec();
-        for (ByteString part : parts) {
-            ByteReader input = new ByteReader(part.toByteArray());
-            while (input.hasRemaining()) {
-                codec.decode(input, pairs);
-            }
+        ChunkId id = chunk.getId();
+        for (BlockSource source : localSources) {
+            sliceReader.readRows(
+                    source.getBlocksList(), id.getColumnIndex(), BlockMessages.fromMessage(id.getInterval()), scratch);
+        }
+        long byteCount = (long) pairs.size() * Double.BYTES + fetchedRows.size();
+        ByteReader input = new ByteReader(fetchedRows.toByteArray());
+        while (input.hasRemaining()) {
+            scratch.codec().decode(input, pairs);
         }
         checkState(
                 pairs.size() == chunk.getStoredRowCount(),
                 "fetched %s rows for a chunk, expected %s",
                 pairs.size(),
                 chunk.getStoredRowCount());
-        new KeyValueSorter().sort(pairs);
+        scratch.sorter().sort(pairs);
         Readings readings = removeNulls(pairs);
-        return ChunkContents.fromReadings(readings, readings.describe(OnDuplicate.ERROR));
+        store.addChunk(id, ChunkContents.fromReadings(readings, readings.describe(OnDuplicate.ERROR)), false);
+        return byteCount;
     }
 
     private static Readings removeNulls(KeyValueBuffer pairs) {

@@ -35,6 +35,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final ChunkClient peers;
     private final BlockWriter blockWriter;
     private final BlockSliceReader sliceReader;
+    private final RowFetcher fetcher;
     private final ChunkBuilder builder;
 
     public ChunkService(ChunkStore store, BlockStore blockStore, WorkerDirectory directory, FairExecutor executor) {
@@ -43,7 +44,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.peers = new ChunkClient(directory, new WorkerHealth());
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockStore, executor);
-        this.builder = new ChunkBuilder(store, peers, executor);
+        this.fetcher = new RowFetcher(peers);
+        this.builder = new ChunkBuilder(store, sliceReader, fetcher, executor);
     }
 
     @Override
@@ -53,7 +55,12 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
-        RpcCalls.respondInterruptibly(observer, () -> sliceReader.fetchRows(request));
+        RpcCalls.respondInterruptibly(
+                observer,
+                () -> request.getRelayedSourcesCount() == 0
+                        ? sliceReader.fetchRows(request)
+                        : fetcher.fetchRows(
+                                request.toBuilder().clearRelayedSources().build(), request.getRelayedSourcesList()));
     }
 
     @Override

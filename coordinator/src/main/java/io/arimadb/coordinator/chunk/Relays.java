@@ -1,0 +1,27 @@
+package io.arimadb.coordinator.chunk;
+
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
+
+/** When messages go through another worker. journal/scaling.md has the measurements behind both thresholds. */
+final class Relays {
+    /** The fan-out from which a job's requests and results go through a tree of workers. */
+    static final int TREE_MERGE_WORKER_COUNT = Integer.getInteger("arimadb.treeMergeWorkerCount", 256);
+    /** The cluster size from which rows are redistributed in two stages: twice the bytes, over far fewer connections. */
+    static final int TWO_STAGE_WORKER_COUNT = Integer.getInteger("arimadb.twoStageWorkerCount", 256);
+
+    private Relays() {}
+
+    static int getGroupSize(int workerCount) {
+        return IntMath.sqrt(workerCount, RoundingMode.CEILING);
+    }
+
+    /**
+     * Arranges the workers in a square, and returns the one in the reader's row and the source's column. So a worker
+     * connects only to its own row and column.
+     */
+    static int findRowRelay(int readerId, int sourceId, int workerCount) {
+        int side = getGroupSize(workerCount);
+        return readerId - readerId % side + sourceId % side;
+    }
+}

@@ -1,0 +1,79 @@
+package io.arimadb.worker.chunk;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.rpc.HedgedCall;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Fetches key ranges from other workers' blocks, directly or through relays, and hedges on other replicas. */
+final class RowFetcher {
+    private static final int MAX_CONCURRENT_FETCHES = 8;
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int HEDGE_LATENCY_FACTOR = 5;
+
+    private final ChunkClient peers;
+    /** A moving average, so that a busy network does not cause hedges. */
+    private final AtomicLong latencyNanos = new AtomicLong(MIN_HEDGE_DELAY_NANOS);
+
+    RowFetcher(ChunkClient peers) {
+        this.peers = peers;
+    }
+
+    /** Returns the rows of all {@code sources} for the queue key, column and ranges of {@code template}. */
+    FetchRowsResponse fetchRows(FetchRowsRequest template, List<BlockSource> sources) {
+        List<Supplier<FetchRowsResponse>> fetches = new ArrayList<>();
+        Multimaps.index(
+                        sources.stream().filter(BlockSource::hasRelayWorkerId).iterator(),
+                        BlockSource::getRelayWorkerId)
+                .asMap()
+                .forEach((relayId, relayed) ->
+                        fetches.add(() -> fetchThroughRelay(template, relayId, List.copyOf(relayed))));
+        sources.stream()
+                .filter(source -> !source.hasRelayWorkerId())
+                .forEach(source -> fetches.add(() -> fetchDirectly(template, source)));
+        List<FetchRowsResponse> responses = TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
+        FetchRowsResponse.Builder combined = FetchRowsResponse.newBuilder();
+        for (int i = 0; i < template.getRangesCount(); i++) {
+            int rangeIndex = i;
+            combined.addEncodedRows(
+                    ByteString.copyFrom(Lists.transform(responses, response -> response.getEncodedRows(rangeIndex))));
+        }
+        return combined.build();
+    }
+
+    private FetchRowsResponse fetchDirectly(FetchRowsRequest template, BlockSource source) {
+        FetchRowsRequest request =
+                template.toBuilder().addAllBlocks(source.getBlocksList()).build();
+        long startNanos = System.nanoTime();
+        FetchRowsResponse response =
+                peers.callAny(source.getWorkerIdsList(), getHedgeDelay(), stub -> stub.fetchRows(request));
+        latencyNanos.accumulateAndGet(
+                System.nanoTime() - startNanos, (average, latest) -> average + (latest - average) / 16);
+        return response;
+    }
+
+    private FetchRowsResponse fetchThroughRelay(FetchRowsRequest template, int relayId, List<BlockSource> relayed) {
+        List<BlockSource> sources = Lists.transform(
+                relayed, source -> source.toBuilder().clearRelayWorkerId().build());
+        FetchRowsRequest request =
+                template.toBuilder().addAllRelayedSources(sources).build();
+        List<Supplier<FetchRowsResponse>> routes =
+                List.of(() -> peers.call(relayId, stub -> stub.fetchRows(request)), () -> fetchRows(template, sources));
+        // The relay gets the time to hedge by itself first.
+        return HedgedCall.call(routes, getHedgeDelay().multipliedBy(3), Supplier::get);
+    }
+
+    private Duration getHedgeDelay() {
+        return Duration.ofNanos(Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_LATENCY_FACTOR * latencyNanos.get()));
+    }
+}
