@@ -8,6 +8,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.kernel.BoundaryScan;
 import io.arimadb.model.kernel.CorrectionProgress;
 import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Mismatch;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
@@ -19,6 +20,8 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The lagged iteration. All chunks run at once, each from the state that its predecessor ended with in the previous pass.
@@ -26,8 +29,14 @@ import java.util.Map;
  * {@link SequentialObjective} up to rounding. Not thread-safe: one instance serves one fit.
  */
 public final class ChunkedObjective implements Objective {
+    /** Workers cache histories of this length for every chunk of a series. */
+    private static final int CACHED_HISTORY_LENGTH = 512;
+
+    /** A longer history is a transfer through the coordinator, which must cost less than the pass that it saves. */
+    private static final int MAX_TRANSFERRED_HISTORY_LENGTH = 1 << 16;
+
     /** A pass that started from the true states. */
-    private record SettledPass(List<double[]> chunkInputs, double[] sums, double[] endState) {}
+    private record SettledPass(RecurrenceTask task, List<double[]> chunkInputs, double[] sums, double[] endState) {}
 
     private record ScannedPass(List<double[]> chunkInputs, TaskResult result, BoundaryScan scan) {}
 
@@ -60,30 +69,54 @@ public final class ChunkedObjective implements Objective {
     }
 
     ResidualPlan planResiduals(double[] coefficients) {
-        RecurrenceTask task = createTask(coefficients, DerivativeOrder.VALUE);
-        return new ResidualPlan(
-                task.withOutput(Output.RESIDUALS).toChunkTask(),
-                settleStates(task, List.of()).chunkInputs());
+        SettledPass pass = settleStates(createTask(coefficients, DerivativeOrder.VALUE), List.of());
+        return new ResidualPlan(pass.task().withOutput(Output.RESIDUALS).toChunkTask(), pass.chunkInputs());
     }
 
     private RecurrenceTask createTask(double[] coefficients, DerivativeOrder derivativeOrder) {
         Recurrence recurrence = new Recurrence(order, coefficients, derivativeOrder);
-        return new RecurrenceTask(
-                recurrence, series.getRowCount(), recurrence.computeDecayLength(), Seeding.NONE, Output.SUMS);
+        Seeding seeding = options.seedStates() ? Seeding.LANES : Seeding.NONE;
+        return RecurrenceTask.of(recurrence, series.getRowCount(), seeding);
     }
 
     private SettledPass settleStates(RecurrenceTask task, List<double[]> initialStates) {
+        RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
+        int maxHistoryLength = Math.max(CACHED_HISTORY_LENGTH, MAX_TRANSFERRED_HISTORY_LENGTH / series.getChunkCount());
+        if (options.seedStates() && seededTask.getHistoryLength() <= maxHistoryLength) {
+            Optional<SettledPass> seededPass = runSeededPass(seededTask);
+            if (seededPass.isPresent()) {
+                return seededPass.get();
+            }
+        }
         ScannedPass pass = options.lagging() == Lagging.PLAIN
                 ? settleByLagging(task, initialStates)
                 : settleByCorrection(task, initialStates);
         checkLanes(task, pass.result());
         return new SettledPass(
-                pass.chunkInputs(), pass.result().sums(), pass.scan().endState());
+                task, pass.chunkInputs(), pass.result().sums(), pass.scan().endState());
+    }
+
+    /** Returns the pass, unless its boundary check fails. */
+    private Optional<SettledPass> runSeededPass(RecurrenceTask task) {
+        TaskResult result = series.runTask(task.toChunkTask(), List.of());
+        Mismatch mismatch = task.measureSeedMismatch(result.sums());
+        listener.onPass(result.sums()[0], mismatch.relative());
+        checkLanes(task, result);
+        return mismatch.exceedsTolerance()
+                ? Optional.empty()
+                : Optional.of(new SettledPass(
+                        task, List.of(), result.sums(), result.chunkOutputs().getLast()));
     }
 
     private ScannedPass settleByCorrection(RecurrenceTask task, List<double[]> initialStates) {
-        CorrectionProgress progress = new CorrectionProgress(task.recurrence());
-        List<double[]> states = initialStates;
+        // The first chunk starts from the true state, and no chunk starts from the end state of the last one.
+        int minRowCount = IntStream.range(1, series.getChunkCount() - 1)
+                .map(series::getChunkRowCount)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+        CorrectionProgress progress = new CorrectionProgress(task, minRowCount);
+        // Lagged states that decay within each chunk cannot change an end state, so they are not sent.
+        List<double[]> states = minRowCount >= task.decayLength() ? List.of() : initialStates;
         boolean computesSums = series.getChunkCount() == 1 || progress.areScansComplete();
         while (true) {
             ScannedPass pass = runPass(computesSums ? task : task.withOutput(Output.END_STATE), states);

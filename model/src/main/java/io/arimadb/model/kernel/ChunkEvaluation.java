@@ -2,10 +2,14 @@ package io.arimadb.model.kernel;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import io.arimadb.model.Order;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,39 +20,41 @@ public final class ChunkEvaluation {
     private final RecurrenceTask task;
     private final FilterGraph graph;
     private final ChunkRows rows;
-    private final int rowCount;
+    private final long firstRowIndex;
     /** The index in the chunk of the first row that has a residual. */
     private final int firstRow;
 
-    private final double[] startState;
     private final Sweep rowSweep;
+    private final double[] startState;
     private final @Nullable LaneIteration lanes;
 
-    private ChunkEvaluation(ChunkValues values, TaskInput input, Kernel kernel) {
+    private ChunkEvaluation(ChunkRows rows, TaskInput input, KernelKind kernelKind) {
+        this.rows = rows;
         task = RecurrenceTask.fromChunkTask(input.task());
-        graph = task.selectGraph(input.firstRowIndex());
-        rows = new ChunkRows(values, input.history());
-        rowCount = values.getRowCount();
-        firstRow = Math.clamp(task.getConditioningRowCount() - input.firstRowIndex(), 0, rowCount);
-        rowSweep = new Sweep(task.recurrence(), graph, ScalarKernel.INSTANCE, rows::readRows, 1);
-        startState = input.chunkInput();
+        firstRowIndex = input.firstRowIndex();
+        graph = task.selectGraph(firstRowIndex);
+        Order order = task.recurrence().getShape().order();
+        List<Integer> differenceLags = task.recurrence().getDifferenceLags();
+        long seriesFirstRow = order.getConditioningRowCount() - firstRowIndex;
+        firstRow = Math.clamp(seriesFirstRow, 0, rows.getRowCount());
+        rowSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.createSingleLane(differenceLags));
+        startState = task.seeding() == Seeding.CHUNKS
+                ? seedStartState(rowSweep, graph, Math.clamp(seriesFirstRow, -task.decayLength(), 0))
+                : input.chunkInput();
         // Lanes shorter than their state cost more in boundaries than they save.
-        int lagCount = task.getConditioningRowCount()
-                + task.recurrence().getShape().order().getMaLag();
-        lanes = values.getLaneLength() >= MIN_LANE_LENGTH + lagCount
-                ? new LaneIteration(task, graph, kernel, rows, firstRow, startState)
-                : null;
+        if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + order.getMaLag()) {
+            Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(differenceLags));
+            lanes = new LaneIteration(task, graph, laneSweep, rows.getLaneLength(), firstRow, startState);
+        } else {
+            lanes = null;
+        }
     }
 
-    /** Returns the result of a task whose output is the sums or the end state. */
-    public static TaskResult evaluateTask(ChunkValues values, TaskInput input) {
-        return evaluateTask(values, input, VectorKernel.INSTANCE);
-    }
-
-    static TaskResult evaluateTask(ChunkValues values, TaskInput input, Kernel kernel) {
-        ChunkEvaluation evaluation = new ChunkEvaluation(values, input, kernel);
-        evaluation.settleLanes();
-        return evaluation.buildResult();
+    /** Returns the results of tasks whose output is the sums or the end state. They share one read of the chunk. */
+    public static List<TaskResult> evaluateTasks(ChunkValues values, List<TaskInput> inputs, KernelKind kernelKind) {
+        return settleLanes(values, inputs, kernelKind).stream()
+                .map(ChunkEvaluation::buildResult)
+                .toList();
     }
 
     /**
@@ -56,21 +62,52 @@ public final class ChunkEvaluation {
      * The history may be longer than that task requires.
      */
     public static double[] computeResiduals(ChunkValues values, TaskInput input) {
-        ChunkEvaluation evaluation = new ChunkEvaluation(values, input, VectorKernel.INSTANCE);
-        evaluation.settleLanes();
-        return evaluation.buildResiduals();
+        return settleLanes(values, List.of(input), KernelKind.TIERED).getFirst().buildResiduals();
     }
 
-    private void settleLanes() {
-        while (lanes != null && !lanes.isFinished()) {
-            lanes.runSweep();
+    /** Advances the tasks' sweeps together, so that each tile is in cache for all but the first. */
+    private static List<ChunkEvaluation> settleLanes(
+            ChunkValues values, List<TaskInput> inputs, KernelKind kernelKind) {
+        double[] longestHistory = inputs.stream()
+                .map(TaskInput::history)
+                .max(Comparator.comparingInt(history -> history.length))
+                .orElse(new double[0]);
+        ChunkRows rows = new ChunkRows(values, longestHistory);
+        List<ChunkEvaluation> evaluations = new ArrayList<>();
+        List<LaneIteration> unfinished = new ArrayList<>();
+        for (TaskInput input : inputs) {
+            ChunkEvaluation evaluation = new ChunkEvaluation(rows.withHistory(input.history()), input, kernelKind);
+            evaluations.add(evaluation);
+            if (evaluation.lanes != null && !evaluation.lanes.isFinished()) {
+                unfinished.add(evaluation.lanes);
+            }
         }
+        while (!unfinished.isEmpty()) {
+            for (int step = 0; step < rows.getLaneLength(); step += FilterGraph.MAX_TILE_LENGTH) {
+                advanceSweeps(unfinished, Math.min(rows.getLaneLength(), step + FilterGraph.MAX_TILE_LENGTH));
+            }
+            unfinished.forEach(LaneIteration::finishSweep);
+            unfinished.removeIf(LaneIteration::isFinished);
+        }
+        return evaluations;
+    }
+
+    private static void advanceSweeps(List<LaneIteration> iterations, int endStep) {
+        for (LaneIteration iteration : iterations) {
+            iteration.advanceSweep(endStep);
+        }
+    }
+
+    private static double[] seedStartState(Sweep rowSweep, FilterGraph graph, long firstSeedRow) {
+        rowSweep.startAt(firstSeedRow, List.of(new double[0]));
+        rowSweep.runUntil(0, graph.stateKernels());
+        return rowSweep.getState(0);
     }
 
     private TaskResult buildResult() {
         double[] sums = new double[task.getPassSumCount()];
         startRemainingRows();
-        rowSweep.runUntil(rowCount, task.output() == Output.SUMS ? graph.sumProgram() : graph.stateProgram());
+        rowSweep.runUntil(rows.getRowCount(), task.output() == Output.SUMS ? graph.sumKernels() : graph.stateKernels());
         if (task.output() == Output.SUMS) {
             if (lanes != null) {
                 lanes.drainSums(sums);
@@ -78,16 +115,25 @@ public final class ChunkEvaluation {
             rowSweep.drainSums(sums);
         }
         sums[sums.length - 1] = lanes == null || lanes.isSettled() ? 0 : 1;
-        return new TaskResult(sums, List.of(rowSweep.getState(0)));
+        double[] endState = rowSweep.getState(0);
+        if (task.seeding() == Seeding.CHUNKS) {
+            BoundaryChecksum.addState(task, firstRowIndex, startState, -1, sums);
+            long endRowIndex = firstRowIndex + rows.getRowCount();
+            if (endRowIndex < task.seriesRowCount()) {
+                BoundaryChecksum.addState(task, endRowIndex, endState, 1, sums);
+                return new TaskResult(sums, List.of(new double[0]));
+            }
+        }
+        return new TaskResult(sums, List.of(endState));
     }
 
     private double[] buildResiduals() {
-        double[] residuals = new double[rowCount];
+        double[] residuals = new double[rows.getRowCount()];
         if (lanes != null) {
             lanes.writeResiduals(residuals);
         }
         startRemainingRows();
-        rowSweep.writeResidualsUntil(rowCount, rowCount, residuals);
+        rowSweep.writeResidualsUntil(residuals.length, residuals.length, residuals);
         return residuals;
     }
 
@@ -95,7 +141,7 @@ public final class ChunkEvaluation {
         if (lanes == null) {
             rowSweep.startAt(firstRow, List.of(startState));
         } else {
-            rowSweep.startAt((long) rows.values().getLaneLength() * LANE_COUNT, List.of(lanes.getEndState()));
+            rowSweep.startAt((long) rows.getLaneLength() * LANE_COUNT, List.of(lanes.getEndState()));
         }
     }
 }

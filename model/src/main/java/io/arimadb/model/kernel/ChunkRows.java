@@ -5,35 +5,77 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.model.series.ChunkValues;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A chunk's values, preceded at negative row indexes by its history, and before that by zeros. */
-record ChunkRows(ChunkValues values, double[] history) {
-    /** Reads the rows as one lane; a {@link Sweep.Source}. */
-    void readRows(long firstRow, int rowCount, double[] target, int targetIndex) {
+final class ChunkRows {
+    private final ChunkValues values;
+    private final double[] history;
+    private final Map<List<Integer>, DifferencedRows> lanesByDifferenceLags = new HashMap<>();
+
+    ChunkRows(ChunkValues values, double[] history) {
+        this.values = values;
+        this.history = history;
+    }
+
+    /** Returns this instance unless its history differs, as it does for a snapshot with other rows before the chunk. */
+    ChunkRows withHistory(double[] suffix) {
+        int firstIndex = Math.max(0, history.length - suffix.length);
+        return Arrays.equals(history, firstIndex, history.length, suffix, 0, suffix.length)
+                ? this
+                : new ChunkRows(values, suffix);
+    }
+
+    int getRowCount() {
+        return values.getRowCount();
+    }
+
+    int getLaneLength() {
+        return values.getLaneLength();
+    }
+
+    /** Returns the interleaved lanes, which all tasks with equal {@code differenceLags} share. */
+    DifferencedRows getLanes(List<Integer> differenceLags) {
+        return lanesByDifferenceLags.computeIfAbsent(
+                differenceLags, _ -> new DifferencedRows(this::readLanes, LANE_COUNT, getLaneLength(), differenceLags));
+    }
+
+    DifferencedRows createSingleLane(List<Integer> differenceLags) {
+        return new DifferencedRows(this::readRows, 1, getRowCount(), differenceLags);
+    }
+
+    private void readRows(long firstRow, int rowCount, double[] target) {
         int historyCount = Math.clamp(-firstRow, 0, rowCount);
         for (int i = 0; i < historyCount; i++) {
             int historyIndex = history.length + (int) firstRow + i;
-            target[targetIndex + i] = historyIndex < 0 ? 0 : history[historyIndex];
+            target[i] = historyIndex < 0 ? 0 : history[historyIndex];
         }
         if (historyCount < rowCount) {
             double[] rows = values.readValues((int) firstRow + historyCount, rowCount - historyCount);
-            System.arraycopy(rows, 0, target, targetIndex + historyCount, rows.length);
+            System.arraycopy(rows, 0, target, historyCount, rows.length);
         }
     }
 
-    /** Reads the chunk's interleaved lanes; a {@link Sweep.Source}. */
-    void readLanes(long firstStep, int stepCount, double[] target, int targetIndex) {
-        if (firstStep >= 0) {
-            long offset = firstStep * LANE_COUNT * Double.BYTES;
-            MemorySegment.copy(
-                    values.getSegment(), JAVA_DOUBLE_UNALIGNED, offset, target, targetIndex, stepCount * LANE_COUNT);
-            return;
+    private void readLanes(long firstStep, int stepCount, double[] target) {
+        int negativeCount = Math.clamp(-firstStep, 0, stepCount);
+        if (negativeCount > 0) {
+            gatherLanes(firstStep, negativeCount, target);
         }
+        long offset = Math.max(0, firstStep) * LANE_COUNT * Double.BYTES;
+        int elementCount = (stepCount - negativeCount) * LANE_COUNT;
+        MemorySegment.copy(
+                values.getSegment(), JAVA_DOUBLE_UNALIGNED, offset, target, negativeCount * LANE_COUNT, elementCount);
+    }
+
+    private void gatherLanes(long firstStep, int stepCount, double[] target) {
         double[] rows = new double[stepCount];
         for (int lane = 0; lane < LANE_COUNT; lane++) {
-            readRows((long) lane * values.getLaneLength() + firstStep, stepCount, rows, 0);
+            readRows((long) lane * getLaneLength() + firstStep, stepCount, rows);
             for (int i = 0; i < stepCount; i++) {
-                target[targetIndex + i * LANE_COUNT + lane] = rows[i];
+                target[i * LANE_COUNT + lane] = rows[i];
             }
         }
     }

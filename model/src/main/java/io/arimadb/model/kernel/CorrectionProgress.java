@@ -6,7 +6,7 @@ public final class CorrectionProgress {
      * Repeated roots near the unit circle amplify rounding beyond the tolerance, in the sequential recurrence too. A
      * mismatch that scans no longer reduce is that noise, and is accepted up to this size.
      */
-    private static final double MAX_ROUNDING_MISMATCH = 1e-3;
+    private static final double MAX_ROUNDING_MISMATCH = 1e-2;
 
     private static final double MIN_REDUCTION = 8;
     private static final int MAX_REFINEMENT_COUNT = 6;
@@ -16,8 +16,10 @@ public final class CorrectionProgress {
     private double lowestRatio = Double.POSITIVE_INFINITY;
     private boolean isSettled;
 
-    public CorrectionProgress(Recurrence recurrence) {
-        scanCount = recurrence.getScanCount();
+    /** Tracks passes over ranges of at least {@code minRowCount} rows. */
+    public CorrectionProgress(RecurrenceTask task, int minRowCount) {
+        // Each pass extends the rows that a state reflects by one range, even without a correction.
+        scanCount = (int) Math.min(task.recurrence().getScanCount(), Math.ceilDiv(task.decayLength(), minRowCount));
     }
 
     public void recordPass(Mismatch mismatch) {

@@ -29,7 +29,7 @@ final class FactorTransfer {
     /** Element {@code i} is {@code x^(2^i)}. */
     private final List<DD[][]> squares = new ArrayList<>();
 
-    private final Map<Integer, double[][][]> weightsByRowCount = new HashMap<>();
+    private final Map<Integer, DD[][][]> weightsByRowCount = new HashMap<>();
 
     /** Creates the transfer for {@code blocks}, the state blocks of the filters that invert {@code theta}. */
     FactorTransfer(double[] theta, int period, List<StateBlock> blocks) {
@@ -59,7 +59,7 @@ final class FactorTransfer {
 
     /** Adds to {@code block} of {@code endState} the effect that {@code startChange} has after {@code rowCount} rows. */
     void propagateChange(StateBlock block, double[] startChange, int rowCount, double[] endState) {
-        double[][][] weights = getWeights(rowCount);
+        DD[][][] weights = getWeights(rowCount);
         int firstCycle = getFirstCycle(rowCount);
         for (int i = 0; i < block.length(); i++) {
             int row = rowCount - block.length() + i;
@@ -69,38 +69,33 @@ final class FactorTransfer {
         }
     }
 
-    private double applyWeights(double[][] weights, StateBlock block, int phase, double[] startChange) {
-        double sum = 0;
+    private double applyWeights(DD[][] weights, StateBlock block, int phase, double[] startChange) {
+        DD sum = DD.ZERO;
         int ancestorIndex = 0;
         for (StateBlock source = block; source != null; source = source.parent()) {
             int firstIndex = source.offset() + source.length() - theta.length * period + phase;
             for (int j = 0; j < theta.length; j++) {
-                sum = Math.fma(weights[ancestorIndex][j], startChange[firstIndex + j * period], sum);
+                sum = sum.add(weights[ancestorIndex][j].multiply(startChange[firstIndex + j * period]));
             }
             ancestorIndex++;
         }
-        return sum;
+        return sum.doubleValue();
     }
 
     private int getFirstCycle(int rowCount) {
         return Math.max(0, rowCount - maxBlockLength) / period;
     }
 
-    private synchronized double[][][] getWeights(int rowCount) {
+    private synchronized DD[][][] getWeights(int rowCount) {
         return weightsByRowCount.computeIfAbsent(rowCount, this::computeWeights);
     }
 
-    private double[][][] computeWeights(int rowCount) {
+    private DD[][][] computeWeights(int rowCount) {
         int firstCycle = getFirstCycle(rowCount);
-        double[][][] weights = new double[(rowCount - 1) / period - firstCycle + 1][chainLength][theta.length];
-        DD[][] power = computePower(firstCycle + theta.length);
-        for (double[][] cycleWeights : weights) {
-            for (int k = 0; k < chainLength; k++) {
-                for (int j = 0; j < theta.length; j++) {
-                    cycleWeights[k][j] = power[k][j].doubleValue();
-                }
-            }
-            power = multiplyPolynomials(getSquare(0), power);
+        DD[][][] weights = new DD[(rowCount - 1) / period - firstCycle + 1][][];
+        weights[0] = computePower(firstCycle + theta.length);
+        for (int i = 1; i < weights.length; i++) {
+            weights[i] = multiplyPolynomials(getSquare(0), weights[i - 1]);
         }
         return weights;
     }

@@ -15,19 +15,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * A recurrence's programs and the layout of its state, which is the recent values of each signal with feedback.
  *
- * @param sumProgram all filters and products
- * @param stateProgram all filters
- * @param historyProgram the filters without feedback, whose lagged values follow from the preceding rows
+ * @param sumKernels all filters and products
+ * @param stateKernels all filters
+ * @param historyKernels the filters without feedback, whose lagged values follow from the preceding rows
  * @param maxLags the longest lag at which each signal is read
  */
 record FilterGraph(
-        Program sumProgram,
-        Program stateProgram,
-        Program historyProgram,
+        ProgramKernels sumKernels,
+        ProgramKernels stateKernels,
+        ProgramKernels historyKernels,
         List<Summand> summands,
         int residualSignal,
         int[] maxLags,
         List<StateBlock> stateBlocks) {
+    static final int MAX_TILE_LENGTH = 1024;
+
+    private static final int MIN_TILE_LENGTH = 128;
+    private static final int MAX_SINGLE_LOOP_LENGTH = 16;
     private static final int MAX_CACHED_SUMMAND_COUNT = 200_000;
 
     private static final LoadingCache<RecurrenceShape, Variants> CACHE = Caffeine.newBuilder()
@@ -59,11 +63,21 @@ record FilterGraph(
     }
 
     static Variants getVariants(RecurrenceShape shape) {
-        return CACHE.get(shape);
+        return CACHE.get(shape.withoutDifferencing());
     }
 
     int getSignalCount() {
-        return Program.FIRST_FILTER_SIGNAL + sumProgram.filters().size();
+        return Program.FIRST_FILTER_SIGNAL + sumKernels.program().filters().size();
+    }
+
+    /**
+     * Returns the power of two at whose multiples tiles end, which is part of the summation order. Long tiles amortize
+     * calls; a program of several loops needs short ones, so that the signals between its loops stay in cache.
+     */
+    int getTileLength(int laneCount) {
+        return laneCount == 1 || sumKernels.program().getLength() <= MAX_SINGLE_LOOP_LENGTH
+                ? MAX_TILE_LENGTH
+                : MIN_TILE_LENGTH;
     }
 
     int getStateLength() {
@@ -89,7 +103,9 @@ record FilterGraph(
         maxLags[exact.getResidualSignal()] = shape.order().getMaLag();
         Stream.concat(steady.getProgram().streamOperands(), exact.getProgram().streamOperands())
                 .forEach(operand -> maxLags[operand.signal()] = Math.max(maxLags[operand.signal()], operand.lag()));
-        return new Variants(buildGraph(steady, maxLags), buildGraph(exact, maxLags));
+        FilterGraph steadyGraph = buildGraph(steady, maxLags);
+        return new Variants(
+                steadyGraph, exact.getProgram().equals(steady.getProgram()) ? steadyGraph : buildGraph(exact, maxLags));
     }
 
     private static FilterGraph buildGraph(RecurrenceDefinition definition, int[] maxLags) {
@@ -99,9 +115,9 @@ record FilterGraph(
                 .filter(filter -> !blocks.containsKey(filter.signal()))
                 .toList();
         return new FilterGraph(
-                program,
-                new Program(program.filters(), List.of()),
-                new Program(historyFilters, List.of()),
+                new ProgramKernels(program, maxLags),
+                new ProgramKernels(new Program(program.filters(), List.of()), maxLags),
+                new ProgramKernels(new Program(historyFilters, List.of()), maxLags),
                 definition.getSummands(),
                 definition.getResidualSignal(),
                 maxLags,

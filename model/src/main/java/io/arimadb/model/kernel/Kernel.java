@@ -1,12 +1,18 @@
 package io.arimadb.model.kernel;
 
-/** Executes a {@link Program} on one tile. Lanes never mix, and all implementations give identical bits. */
+/** Executes one {@link Program} on a tile. Lanes never mix, and all implementations give identical bits. */
 interface Kernel {
+    /** Returns a kernel that needs no generated code, and that stores every value of every signal. */
+    static Kernel createGeneric(Program program, int laneCount) {
+        return laneCount == 1 ? new ScalarKernel(program) : new VectorKernel(program);
+    }
+
     /**
-     * Computes {@code stepCount} steps from the current step of {@code signals}.
+     * Computes {@code stepCount} steps from the current step of {@code signals}. Afterwards {@code signals} holds at least
+     * the lagged values that the next tile reads.
      *
      * @param laneSums one total per product and lane, to which the tile's sum, accumulated from zero by fused
      *     multiply-add in step order, is added
      */
-    void runTile(Program program, double[] weights, SignalBuffer signals, int stepCount, double[] laneSums);
+    void runTile(double[] weights, SignalBuffer signals, int stepCount, double[] laneSums);
 }

@@ -3,6 +3,7 @@ package io.arimadb.model.kernel;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,15 +14,17 @@ import java.util.List;
  * those, and sweeps repeat until they are settled.
  */
 final class LaneIteration {
+    private static final List<double[]> ZERO_STATES = Collections.nCopies(LANE_COUNT, new double[0]);
+
     private final RecurrenceTask task;
     private final FilterGraph graph;
     private final Sweep sweep;
     private final CorrectionProgress progress;
     private final int laneLength;
     private final int firstRow;
-    private List<double[]> startStates;
-    private double[] endState;
-    private Program program;
+    private List<double[]> startStates = new ArrayList<>(ZERO_STATES);
+    private double[] endState = new double[0];
+    private boolean computesSums;
     private boolean isSettled;
 
     /**
@@ -31,18 +34,19 @@ final class LaneIteration {
      * @param startState the true state at {@code firstRow}, which is zero unless that is 0
      */
     LaneIteration(
-            RecurrenceTask task, FilterGraph graph, Kernel kernel, ChunkRows rows, int firstRow, double[] startState) {
+            RecurrenceTask task, FilterGraph graph, Sweep sweep, int laneLength, int firstRow, double[] startState) {
         this.task = task;
         this.graph = graph;
+        this.sweep = sweep;
+        this.laneLength = laneLength;
         this.firstRow = firstRow;
-        laneLength = rows.values().getLaneLength();
-        progress = new CorrectionProgress(task.recurrence());
-        sweep = new Sweep(task.recurrence(), graph, kernel, rows::readLanes, LANE_COUNT);
-        startStates = new ArrayList<>(Collections.nCopies(LANE_COUNT, new double[0]));
+        progress = new CorrectionProgress(task, laneLength);
+        boolean isSeeded = task.seeding() != Seeding.NONE && task.decayLength() < laneLength;
+        if (isSeeded) {
+            seedLanes();
+        }
         startStates.set(0, startState);
-        endState = startState;
-        program = selectProgram(progress.areScansComplete());
-        sweep.startAt(0, startStates);
+        startSweep(isSeeded || progress.areScansComplete());
     }
 
     boolean isFinished() {
@@ -57,11 +61,30 @@ final class LaneIteration {
         return endState;
     }
 
-    /** Runs the current sweep to its end, and prepares the next one if the states are not settled. */
-    void runSweep() {
-        skipConditioningRows();
-        sweep.runUntil(laneLength, program);
-        finishSweep();
+    void advanceSweep(int endStep) {
+        ProgramKernels kernels = computesSums ? graph.sumKernels() : graph.stateKernels();
+        // Lane 0 runs over the conditioning rows with the other lanes, and then discards what it has computed.
+        if (sweep.getStep() < firstRow && firstRow <= endStep) {
+            sweep.runUntil(firstRow, kernels);
+            sweep.resetLane(0);
+        }
+        sweep.runUntil(endStep, kernels);
+    }
+
+    /** Scans the lanes after a complete sweep, and prepares the next sweep if they are not settled. */
+    void finishSweep() {
+        BoundaryScan scan = BoundaryScan.scanStates(task, _ -> laneLength, startStates, getLaneStates());
+        progress.recordPass(scan.mismatch());
+        startStates = scan.startStates();
+        endState = scan.endState();
+        boolean areStatesTrue = progress.isSettled() || progress.areScansComplete();
+        isSettled = switch (task.output()) {
+            // A later pass checks the states that follow from this end state.
+            case END_STATE -> areStatesTrue;
+            case SUMS -> progress.isSettled() && computesSums;
+            case RESIDUALS -> progress.isSettled();
+        };
+        startSweep(areStatesTrue);
     }
 
     void drainSums(double[] sums) {
@@ -79,28 +102,19 @@ final class LaneIteration {
         sweep.writeResidualsUntil(laneLength, laneLength, residuals);
     }
 
-    /** Lane 0 runs over the conditioning rows with the other lanes, and then discards what it has computed. */
-    private void skipConditioningRows() {
-        if (sweep.getStep() < firstRow) {
-            sweep.runUntil(firstRow, program);
-            sweep.resetLane(0);
-        }
+    /** A lane's end state depends only on its last {@code decayLength} rows, so a short sweep replaces a complete one. */
+    private void seedLanes() {
+        sweep.startAt(laneLength - task.decayLength(), ZERO_STATES);
+        advanceSweep(laneLength);
+        startStates = getLaneStates();
+        endState = startStates.getLast();
+        Collections.rotate(startStates, 1);
+        isSettled = task.output() == Output.END_STATE;
     }
 
-    private void finishSweep() {
-        BoundaryScan scan = BoundaryScan.scanStates(task, _ -> laneLength, startStates, getLaneStates());
-        progress.recordPass(scan.mismatch());
-        startStates = scan.startStates();
-        endState = scan.endState();
-        boolean areStatesTrue = progress.isSettled() || progress.areScansComplete();
-        isSettled = switch (task.output()) {
-            // A later pass checks the states that follow from this end state.
-            case END_STATE -> areStatesTrue;
-            case SUMS -> progress.isSettled() && !program.products().isEmpty();
-            case RESIDUALS -> progress.isSettled();
-        };
+    private void startSweep(boolean areStatesTrue) {
         if (!isFinished()) {
-            program = selectProgram(areStatesTrue);
+            computesSums = areStatesTrue && task.output() == Output.SUMS;
             sweep.startAt(0, startStates);
         }
     }
@@ -111,9 +125,5 @@ final class LaneIteration {
             states.add(sweep.getState(lane));
         }
         return states;
-    }
-
-    private Program selectProgram(boolean areStatesTrue) {
-        return areStatesTrue && task.output() == Output.SUMS ? graph.sumProgram() : graph.stateProgram();
     }
 }

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  * @param filters in dependency order
  */
 record Program(List<Filter> filters, List<Product> products) {
-    /** The signal that holds the values of the series. */
-    static final int VALUES = 0;
+    /** The signal that holds the differenced series. */
+    static final int INPUT = 0;
 
     /** The signal that is 1 at every step. */
     static final int ONE = 1;
@@ -27,14 +27,21 @@ record Program(List<Filter> filters, List<Product> products) {
     /** {@code operand} times the weight at {@code weightIndex}. */
     record Term(Operand operand, int weightIndex) {}
 
-    /** Defines {@code signal} as {@code input} plus {@code terms}, added in order by fused multiply-add. */
+    /**
+     * Defines {@code signal} as {@code input} plus {@code terms}, which are lags of one signal.
+     *
+     * <p>The terms are added in order by fused multiply-add. In a long filter one chain of additions would be bound by
+     * their latency, so its first {@link #getInterleavedTermCount} terms go to four interleaved partial sums.
+     */
     record Filter(int signal, Operand input, List<Term> terms) {
-        double[] selectWeights(double[] weights) {
-            double[] termWeights = new double[terms.size()];
-            for (int i = 0; i < termWeights.length; i++) {
-                termWeights[i] = weights[terms.get(i).weightIndex()];
-            }
-            return termWeights;
+        private static final int MAX_CHAIN_LENGTH = 12;
+
+        Operand getOutput() {
+            return new Operand(signal, 0);
+        }
+
+        int getInterleavedTermCount() {
+            return terms.size() <= MAX_CHAIN_LENGTH ? 0 : (terms.size() - 1) / 4 * 4;
         }
 
         Stream<Operand> streamOperands() {
@@ -43,6 +50,23 @@ record Program(List<Filter> filters, List<Product> products) {
     }
 
     record Product(Operand left, Operand right) {}
+
+    /** Returns the number of filters and products. */
+    int getLength() {
+        return filters.size() + products.size();
+    }
+
+    /** Returns a range of the filters followed by the products. */
+    Program getPart(int firstIndex, int endIndex) {
+        int filterCount = filters.size();
+        return new Program(
+                filters.subList(Math.min(firstIndex, filterCount), Math.min(endIndex, filterCount)),
+                products.subList(Math.max(0, firstIndex - filterCount), Math.max(0, endIndex - filterCount)));
+    }
+
+    boolean definesSignal(int signal) {
+        return filters.stream().anyMatch(filter -> filter.signal() == signal);
+    }
 
     Stream<Operand> streamOperands() {
         return Stream.concat(

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
+import io.arimadb.model.summary.Differencing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class Recurrence {
     private final FilterGraph.Variants graphs;
     private final double[] coefficients;
     private final double[] weights;
+    private final List<Integer> differenceLags;
     private final Map<Integer, FactorTransfer> transfers = new ConcurrentHashMap<>();
 
     /** Creates the recurrence at {@code coefficients}, which have {@link Order}'s layout, with or without a mean. */
@@ -29,12 +31,12 @@ public final class Recurrence {
         this.coefficients = coefficients.clone();
         shape = new RecurrenceShape(order, meanCount == 1, derivativeOrder);
         graphs = FilterGraph.getVariants(shape);
-        weights = new double[coefficients.length + 1];
-        Arrays.setAll(weights, i -> i < coefficients.length ? -coefficients[i] : -1);
+        weights = Arrays.stream(coefficients).map(coefficient -> -coefficient).toArray();
+        differenceLags = Differencing.of(order).periods();
     }
 
     /** Returns the number of scans after which, up to rounding, all states are exact; 0 if there is no state. */
-    public int getScanCount() {
+    int getScanCount() {
         return graphs.exact().getScanCount();
     }
 
@@ -68,6 +70,10 @@ public final class Recurrence {
 
     double[] getCoefficients() {
         return coefficients;
+    }
+
+    List<Integer> getDifferenceLags() {
+        return differenceLags;
     }
 
     double[] getWeights() {

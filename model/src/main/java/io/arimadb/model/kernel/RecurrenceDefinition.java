@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * -B^(j s) / theta}; by the mean, replaces {@code x} by -1. Equal filters are shared, so derivatives that differ only in
  * {@code i} or {@code j} are lags of one signal, and the cost per row follows the number of coefficients.
  *
- * <p>The weight at a coefficient's index is that coefficient negated. The last weight is -1.
+ * <p>The weight at a coefficient's index is that coefficient negated.
  */
 final class RecurrenceDefinition {
     static final int NO_FEEDBACK = -1;
@@ -44,13 +44,7 @@ final class RecurrenceDefinition {
 
     private record Derivative(Operand operand, double multiplier, List<Integer> gainFactors) {}
 
-    private record Expression(Operand input, List<Term> terms) {
-        Expression(Operand input) {
-            this(input, List.of());
-        }
-    }
-
-    private record FilterKey(Expression expression, int feedbackFactor) {}
+    private record FilterKey(Operand input, List<Term> terms, int feedbackFactor) {}
 
     private final RecurrenceShape shape;
     private final Order order;
@@ -129,15 +123,9 @@ final class RecurrenceDefinition {
     }
 
     private Operand defineCenteredSeries() {
-        Operand series = new Operand(Program.VALUES, 0);
-        for (Factor factor : order.factors()) {
-            for (int i = 0; i < factor.d(); i++) {
-                Term lagged = new Term(series.addLag(factor.period()), shape.getCoefficientCount());
-                series = addFilter(new Expression(series, List.of(lagged)), NO_FEEDBACK);
-            }
-        }
+        Operand series = new Operand(Program.INPUT, 0);
         Term mean = new Term(new Operand(Program.ONE, 0), order.getCoefficientCount());
-        return shape.hasMean() ? addFilter(new Expression(series, List.of(mean)), NO_FEEDBACK) : series;
+        return shape.hasMean() ? addFilter(series, List.of(mean)) : series;
     }
 
     /** Defines the derivative of the residual by at most two {@code coefficients}, the longer period first. */
@@ -149,12 +137,11 @@ final class RecurrenceDefinition {
                 .boxed()
                 .toList();
         boolean isByMean = !selectKind(coefficients, Kind.MEAN).isEmpty();
-        Operand result = isByMean
-                ? applyMaFactors(new Expression(new Operand(Program.ONE, 0)))
-                : defineArDerivative(arFactors, arCoefficients);
+        Operand result =
+                isByMean ? applyMaFactors(new Operand(Program.ONE, 0)) : defineArDerivative(arFactors, arCoefficients);
         for (Coefficient ma : selectKind(coefficients, Kind.MA)) {
             int period = getFactor(ma.factorIndex()).period();
-            result = addFilter(new Expression(new Operand(result.signal(), period)), ma.factorIndex())
+            result = addMaFilter(new Operand(result.signal(), period), ma.factorIndex())
                     .addLag(result.lag() + (ma.degree() - 1) * period);
         }
         double multiplier = coefficients.size() == 1 ? -1 : isPolynomialRepeated(coefficients) ? 2 : 1;
@@ -162,15 +149,12 @@ final class RecurrenceDefinition {
     }
 
     private Operand defineArDerivative(List<Integer> arFactors, List<Coefficient> arCoefficients) {
-        Expression filtered = new Expression(centered);
+        Operand filtered = centered;
         for (int factorIndex : arFactors) {
-            Operand input = addFilter(filtered, NO_FEEDBACK);
             Factor factor = getFactor(factorIndex);
-            filtered = new Expression(
-                    input, listTerms(input.signal(), factor.p(), factor.period(), order.getArOffset(factorIndex)));
-        }
-        if (arCoefficients.isEmpty()) {
-            return applyMaFactors(filtered);
+            filtered = addFilter(
+                    filtered,
+                    listTerms(filtered.signal(), factor.p(), factor.period(), order.getArOffset(factorIndex)));
         }
         int totalLag = 0;
         int inputLag = 0;
@@ -179,34 +163,35 @@ final class RecurrenceDefinition {
             totalLag += ar.degree() * period;
             inputLag += sharesArLags ? period : ar.degree() * period;
         }
-        Operand input = addFilter(filtered, NO_FEEDBACK).addLag(inputLag);
-        return applyMaFactors(new Expression(input)).addLag(totalLag - inputLag);
+        return applyMaFactors(filtered.addLag(inputLag)).addLag(totalLag - inputLag);
     }
 
-    private Operand applyMaFactors(Expression input) {
-        Expression result = input;
+    private Operand applyMaFactors(Operand input) {
+        Operand result = input;
         for (int factorIndex = 0; factorIndex < order.factors().size(); factorIndex++) {
             if (getFactor(factorIndex).q() > 0) {
-                result = new Expression(addFilter(result, factorIndex));
+                result = addMaFilter(result, factorIndex);
             }
         }
-        return addFilter(result, NO_FEEDBACK);
+        return result;
     }
 
-    private Operand addFilter(Expression expression, int feedbackFactor) {
-        if (expression.terms().isEmpty() && feedbackFactor == NO_FEEDBACK) {
-            return expression.input();
-        }
-        int signal = Program.FIRST_FILTER_SIGNAL + filters.size();
-        Filter filter = filters.computeIfAbsent(new FilterKey(expression, feedbackFactor), _ -> {
-            List<Term> terms = new ArrayList<>(expression.terms());
-            if (feedbackFactor != NO_FEEDBACK) {
-                Factor factor = getFactor(feedbackFactor);
-                terms.addAll(listTerms(signal, factor.q(), factor.period(), order.getMaOffset(feedbackFactor)));
-            }
-            return new Filter(signal, expression.input(), List.copyOf(terms));
-        });
-        return new Operand(filter.signal(), 0);
+    private Operand addFilter(Operand input, List<Term> terms) {
+        return internFilter(new FilterKey(input, terms, NO_FEEDBACK), new Filter(getNextSignal(), input, terms));
+    }
+
+    private Operand addMaFilter(Operand input, int factorIndex) {
+        Factor factor = getFactor(factorIndex);
+        List<Term> feedback = listTerms(getNextSignal(), factor.q(), factor.period(), order.getMaOffset(factorIndex));
+        return internFilter(new FilterKey(input, List.of(), factorIndex), new Filter(getNextSignal(), input, feedback));
+    }
+
+    private Operand internFilter(FilterKey key, Filter filter) {
+        return filters.computeIfAbsent(key, _ -> filter).getOutput();
+    }
+
+    private int getNextSignal() {
+        return Program.FIRST_FILTER_SIGNAL + filters.size();
     }
 
     /** Lists the shortest lag last, so that only one operation of a step waits for the previous step's result. */

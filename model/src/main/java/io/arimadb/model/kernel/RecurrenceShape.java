@@ -1,9 +1,18 @@
 package io.arimadb.model.kernel;
 
 import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import java.util.List;
 
 /** Everything but the coefficients' values that determines a recurrence. */
 record RecurrenceShape(Order order, boolean hasMean, DerivativeOrder derivativeOrder) {
+    RecurrenceShape withoutDifferencing() {
+        List<Factor> factors = order.factors().stream()
+                .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
+                .toList();
+        return new RecurrenceShape(new Order(factors), hasMean, derivativeOrder);
+    }
+
     int getCoefficientCount() {
         return order.getCoefficientCount() + (hasMean ? 1 : 0);
     }

@@ -31,7 +31,11 @@ public record RecurrenceTask(
     /** Which start states are estimated by running the recurrence from zero over the {@code decayLength} rows before. */
     public enum Seeding {
         /** A chunk's input is its start state, empty for zero, and its output is its end state. */
-        NONE
+        NONE,
+        /** The lanes of a chunk, if they are longer than the decay. Inputs and outputs are as for {@link #NONE}. */
+        LANES,
+        /** Chunks too, from their history. They have no input, and only the last one outputs its end state. */
+        CHUNKS
     }
 
     /** What a chunk computes. */
@@ -42,8 +46,22 @@ public record RecurrenceTask(
         RESIDUALS
     }
 
+    /** Returns the task that computes the sums of {@code recurrence}. */
+    public static RecurrenceTask of(Recurrence recurrence, long seriesRowCount, Seeding seeding) {
+        return new RecurrenceTask(recurrence, seriesRowCount, recurrence.computeDecayLength(), seeding, Output.SUMS);
+    }
+
     public RecurrenceTask withOutput(Output value) {
         return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, value);
+    }
+
+    public RecurrenceTask withSeeding(Seeding value) {
+        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, value, output);
+    }
+
+    /** Returns how many rows before a chunk the task reads. */
+    public long getHistoryLength() {
+        return getConditioningRowCount() + (seeding == Seeding.CHUNKS ? decayLength : 0);
     }
 
     public ChunkTask toChunkTask() {
@@ -61,7 +79,9 @@ public record RecurrenceTask(
         parameters.addAll(recurrence.getCoefficients());
         int operation = output == Output.RESIDUALS ? ChunkOperations.RESIDUALS : ChunkOperations.EVALUATE;
         return new ChunkTask(
-                operation, getConditioningRowCount(), parameters.build().toArray());
+                operation,
+                Math.toIntExact(getHistoryLength()),
+                parameters.build().toArray());
     }
 
     /** Returns how many chunks could not settle their lanes, given the merged sums of a pass. */
@@ -69,16 +89,23 @@ public record RecurrenceTask(
         return (int) passSums[getPassSumCount() - 1];
     }
 
+    /** Returns the mismatch between seeded chunks, given the merged sums of a pass. */
+    public Mismatch measureSeedMismatch(double[] passSums) {
+        return BoundaryChecksum.measureMismatch(this, passSums);
+    }
+
     static RecurrenceTask fromChunkTask(ChunkTask task) {
         return DECODED.get(ImmutableDoubleArray.copyOf(task.parameters()));
     }
 
-    /** Returns the number of sums in a result: those of the recurrence, if any, then the unsettled chunk count. */
+    /** Returns the number of sums in a result: the recurrence's, the boundary checksum's, and the unsettled count. */
     int getPassSumCount() {
-        return (output == Output.SUMS ? recurrence.getShape().getSumCount() : 0) + 1;
+        return (output == Output.SUMS ? recurrence.getShape().getSumCount() : 0)
+                + (seeding == Seeding.CHUNKS ? BoundaryChecksum.getSumCount(recurrence) : 0)
+                + 1;
     }
 
-    int getConditioningRowCount() {
+    private int getConditioningRowCount() {
         return recurrence.getShape().order().getConditioningRowCount();
     }
 

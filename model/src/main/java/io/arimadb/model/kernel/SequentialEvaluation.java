@@ -2,14 +2,13 @@ package io.arimadb.model.kernel;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Blocking;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.numbers.core.Sum;
 
-/** The sums and the end state of a recurrence that ran row by row on the scalar kernel, without any boundary. */
+/** The sums and the end state of a recurrence that ran row by row in scalar arithmetic, without any boundary. */
 public record SequentialEvaluation(double[] sums, double[] endState) {
     private static final int BLOCK_LENGTH = 1 << 16;
 
@@ -17,16 +16,16 @@ public record SequentialEvaluation(double[] sums, double[] endState) {
     public static SequentialEvaluation evaluateRows(Recurrence recurrence, MemorySegment values) {
         long rowCount = values.byteSize() / Double.BYTES;
         FilterGraph graph = recurrence.getGraphs().exact();
-        Sweep.Source source = (firstRow, count, target, targetIndex) ->
-                MemorySegment.copy(values, JAVA_DOUBLE_UNALIGNED, firstRow * Double.BYTES, target, targetIndex, count);
-        Sweep sweep = new Sweep(recurrence, graph, ScalarKernel.INSTANCE, source, 1);
+        DifferencedRows.Source source = (firstRow, count, target) -> readRows(values, firstRow, count, target);
+        DifferencedRows rows = new DifferencedRows(source, 1, rowCount, recurrence.getDifferenceLags());
+        Sweep sweep = new Sweep(recurrence, graph, KernelKind.TIERED, rows);
         Sum[] totals = new Sum[recurrence.getShape().getSumCount()];
         Arrays.setAll(totals, _ -> Sum.create());
         int firstRow = recurrence.getShape().order().getConditioningRowCount();
         if (firstRow < rowCount) {
             sweep.startAt(firstRow, List.of(new double[0]));
             while (sweep.getStep() < rowCount) {
-                sweep.runUntil(Math.min(rowCount, sweep.getStep() + BLOCK_LENGTH), graph.sumProgram());
+                sweep.runUntil(Math.min(rowCount, sweep.getStep() + BLOCK_LENGTH), graph.sumKernels());
                 addBlock(sweep, totals);
             }
         }
@@ -35,11 +34,16 @@ public record SequentialEvaluation(double[] sums, double[] endState) {
         return new SequentialEvaluation(sums, sweep.getState(0));
     }
 
+    /** Leaves the elements for negative rows unchanged: no residual depends on them. */
+    private static void readRows(MemorySegment values, long firstRow, int count, double[] target) {
+        int negativeCount = Math.clamp(-firstRow, 0, count);
+        long offset = Math.max(0, firstRow) * Double.BYTES;
+        MemorySegment.copy(values, JAVA_DOUBLE_UNALIGNED, offset, target, negativeCount, count - negativeCount);
+    }
+
     /** Adds the block with compensation, so that the error of a total does not grow with the row count. */
     private static void addBlock(Sweep sweep, Sum[] totals) {
-        if (Thread.currentThread().isInterrupted()) {
-            throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the sequential fit was canceled");
-        }
+        Blocking.checkInterrupted();
         double[] sums = new double[totals.length];
         sweep.drainSums(sums);
         for (int i = 0; i < sums.length; i++) {

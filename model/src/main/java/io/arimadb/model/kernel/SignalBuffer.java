@@ -1,76 +1,95 @@
 package io.arimadb.model.kernel;
 
+import static io.arimadb.model.kernel.FilterGraph.MAX_TILE_LENGTH;
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import io.arimadb.model.kernel.Program.Operand;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * A sliding window over each signal of a graph: its lagged values and one tile. All windows are in one array, with the
- * lanes of a step adjacent. Memory is linear in the longest lag.
+ * A sliding window over each signal of a graph: its lagged values and one tile, with the lanes of a step adjacent. Memory
+ * is linear in the longest lag.
  */
 final class SignalBuffer {
+    private static final double[] ONES = new double[MAX_TILE_LENGTH * LANE_COUNT];
+
+    static {
+        Arrays.fill(ONES, 1);
+    }
+
     private final FilterGraph graph;
     private final int laneCount;
-    private final double[] elements;
-    /** The index at which each signal's region starts, and where the last one ends. */
-    private final int[] regionIndexes;
-    /** The index of each signal's current step. */
+    private final double[][] windows;
+    /** The index of each signal's current step in its window. */
     private final int[] stepIndexes;
 
-    SignalBuffer(FilterGraph graph, int laneCount, int tileLength) {
+    private final BitSet storedSignals = new BitSet();
+
+    SignalBuffer(FilterGraph graph, int laneCount) {
         this.graph = graph;
         this.laneCount = laneCount;
-        stepIndexes = new int[graph.getSignalCount()];
-        regionIndexes = new int[stepIndexes.length + 1];
-        for (int signal = 0; signal < stepIndexes.length; signal++) {
-            stepIndexes[signal] = regionIndexes[signal] + getLagElementCount(signal);
-            // Spare capacity equal to the lag limits sliding to one copy per element.
-            regionIndexes[signal + 1] = stepIndexes[signal] + getLagElementCount(signal) + tileLength * laneCount;
+        windows = new double[graph.getSignalCount()][];
+        stepIndexes = new int[windows.length];
+        windows[Program.ONE] = ONES;
+        for (int signal = Program.FIRST_FILTER_SIGNAL; signal < windows.length; signal++) {
+            stepIndexes[signal] = getLagElementCount(signal);
+            windows[signal] = new double[stepIndexes[signal]];
         }
-        elements = new double[regionIndexes[stepIndexes.length]];
-        Arrays.fill(elements, regionIndexes[Program.ONE], regionIndexes[Program.ONE + 1], 1);
     }
 
     int getLaneCount() {
         return laneCount;
     }
 
-    double[] getElements() {
-        return elements;
+    double[] getWindow(Operand operand) {
+        return windows[operand.signal()];
     }
 
-    /** Returns the index of lane 0 of {@code signal} at the current step. */
-    int getIndex(int signal) {
-        return stepIndexes[signal];
-    }
-
+    /** Returns the index, in its window, of lane 0 of {@code operand} at the current step. */
     int getIndex(Operand operand) {
         return stepIndexes[operand.signal()] - operand.lag() * laneCount;
     }
 
-    int[] getTermIndexes(Program.Filter filter) {
-        int[] indexes = new int[filter.terms().size()];
-        for (int i = 0; i < indexes.length; i++) {
-            indexes[i] = getIndex(filter.terms().get(i).operand());
-        }
-        return indexes;
+    double[][] getWindows() {
+        return windows;
     }
 
-    /** Slides the windows that cannot hold {@code stepCount} more steps. */
-    void reserveSteps(int stepCount) {
-        for (int signal = 0; signal < stepIndexes.length; signal++) {
-            if (stepIndexes[signal] + stepCount * laneCount > regionIndexes[signal + 1]) {
-                int count = getLagElementCount(signal);
-                System.arraycopy(elements, stepIndexes[signal] - count, elements, regionIndexes[signal], count);
-                stepIndexes[signal] = regionIndexes[signal] + count;
+    int[] getStepIndexes() {
+        return stepIndexes;
+    }
+
+    void beginTile(DifferencedRows rows, long firstStep, int stepCount) {
+        stepIndexes[Program.INPUT] = rows.loadTile(firstStep, stepCount, graph.maxLags()[Program.INPUT]);
+        windows[Program.INPUT] = rows.getElements();
+    }
+
+    /**
+     * Slides or grows the window of {@code signal} so that it can store the tile. A kernel that does not call this
+     * instead overwrites the lagged values in place.
+     */
+    void reserveTile(int signal, int stepCount) {
+        storedSignals.set(signal);
+        double[] window = windows[signal];
+        if (stepIndexes[signal] + stepCount * laneCount > window.length) {
+            int count = getLagElementCount(signal);
+            // Spare capacity equal to the lag limits sliding to one copy per element.
+            int capacity = 2 * count + stepCount * laneCount;
+            if (window.length < capacity) {
+                windows[signal] = new double[capacity];
             }
+            System.arraycopy(window, stepIndexes[signal] - count, windows[signal], 0, count);
+            stepIndexes[signal] = count;
         }
     }
 
-    void advanceSteps(int stepCount) {
-        for (int signal = 0; signal < stepIndexes.length; signal++) {
+    void endTile(int stepCount) {
+        stepIndexes[Program.INPUT] += stepCount * laneCount;
+        for (int signal = storedSignals.nextSetBit(0); signal >= 0; signal = storedSignals.nextSetBit(signal + 1)) {
             stepIndexes[signal] += stepCount * laneCount;
         }
+        storedSignals.clear();
     }
 
     double[] getState(int lane) {
@@ -78,18 +97,19 @@ final class SignalBuffer {
         for (StateBlock block : graph.stateBlocks()) {
             int firstIndex = getStateIndex(block, lane);
             for (int i = 0; i < block.length(); i++) {
-                state[block.offset() + i] = elements[firstIndex + i * laneCount];
+                state[block.offset() + i] = windows[block.signal()][firstIndex + i * laneCount];
             }
         }
         return state;
     }
 
-    /** Replaces the state of {@code lane}. An empty {@code state} stands for zero. */
+    /** Replaces the state of {@code lane}. Blocks that {@code state} lacks are zero. */
     void setState(int lane, double[] state) {
         for (StateBlock block : graph.stateBlocks()) {
             int firstIndex = getStateIndex(block, lane);
             for (int i = 0; i < block.length(); i++) {
-                elements[firstIndex + i * laneCount] = block.offset() < state.length ? state[block.offset() + i] : 0;
+                windows[block.signal()][firstIndex + i * laneCount] =
+                        block.offset() < state.length ? state[block.offset() + i] : 0;
             }
         }
     }

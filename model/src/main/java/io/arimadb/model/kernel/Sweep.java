@@ -1,34 +1,31 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.kernel.Program.Operand;
 import java.util.Arrays;
 import java.util.List;
 
 /** Runs a recurrence over the steps of one or more lanes, tile by tile. */
 final class Sweep {
-    /** Tiles end at multiples of this many steps. It is part of the summation order. */
-    static final int TILE_LENGTH = 128;
-
-    /** The values of a sweep's lanes. */
-    interface Source {
-        /** Writes {@code stepCount} steps of all lanes to {@code target}. Negative steps are the rows before a lane. */
-        void readSteps(long firstStep, int stepCount, double[] target, int targetIndex);
-    }
 
     private final Recurrence recurrence;
     private final FilterGraph graph;
-    private final Kernel kernel;
-    private final Source source;
+    private final KernelKind kernelKind;
+    private final DifferencedRows rows;
+    private final int laneCount;
+    private final int tileLength;
     private final SignalBuffer signals;
     private final double[] laneSums;
     private long step;
 
-    Sweep(Recurrence recurrence, FilterGraph graph, Kernel kernel, Source source, int laneCount) {
+    Sweep(Recurrence recurrence, FilterGraph graph, KernelKind kernelKind, DifferencedRows rows) {
         this.recurrence = recurrence;
         this.graph = graph;
-        this.kernel = kernel;
-        this.source = source;
-        signals = new SignalBuffer(graph, laneCount, TILE_LENGTH);
-        laneSums = new double[graph.sumProgram().products().size() * laneCount];
+        this.kernelKind = kernelKind;
+        this.rows = rows;
+        laneCount = rows.getLaneCount();
+        tileLength = graph.getTileLength(laneCount);
+        signals = new SignalBuffer(graph, laneCount);
+        laneSums = new double[graph.sumKernels().program().products().size() * laneCount];
     }
 
     long getStep() {
@@ -37,31 +34,35 @@ final class Sweep {
 
     /** Moves to {@code firstStep}, with one of {@code startStates} in each lane and with sums of zero. */
     void startAt(long firstStep, List<double[]> startStates) {
-        step = firstStep - recurrence.getShape().order().getConditioningRowCount();
-        runUntil(firstStep, graph.historyProgram());
-        for (int lane = 0; lane < startStates.size(); lane++) {
+        step = firstStep - recurrence.getShape().order().getArLag();
+        runUntil(firstStep, graph.historyKernels());
+        for (int lane = 0; lane < laneCount; lane++) {
             signals.setState(lane, startStates.get(lane));
         }
         Arrays.fill(laneSums, 0);
     }
 
-    /** Runs {@code program} up to {@code endStep}, exclusive. */
-    void runUntil(long endStep, Program program) {
+    /** Runs one of the graph's programs up to {@code endStep}, exclusive. */
+    void runUntil(long endStep, ProgramKernels kernels) {
         while (step < endStep) {
-            runTile(endStep, program);
+            runTile(endStep, kernels.selectKernel(kernelKind, laneCount));
         }
     }
 
     /** Runs up to {@code endStep}, storing each residual at {@code residuals[lane * laneLength + step]}. */
     void writeResidualsUntil(int endStep, int laneLength, double[] residuals) {
-        int laneCount = signals.getLaneCount();
+        // A fused kernel would keep the residuals in registers.
+        Kernel kernel = graph.stateKernels().selectKernel(KernelKind.GENERIC, laneCount);
         while (step < endStep) {
             int firstStep = (int) step;
-            int elementCount = runTile(endStep, graph.stateProgram()) * laneCount;
-            int firstIndex = signals.getIndex(graph.residualSignal()) - elementCount;
-            for (int i = 0; i < elementCount; i++) {
-                residuals[i % laneCount * laneLength + firstStep + i / laneCount] =
-                        signals.getElements()[firstIndex + i];
+            int stepCount = runTile(endStep, kernel);
+            Operand firstResidual = new Operand(graph.residualSignal(), stepCount);
+            double[] window = signals.getWindow(firstResidual);
+            int firstIndex = signals.getIndex(firstResidual);
+            for (int lane = 0; lane < laneCount; lane++) {
+                for (int i = 0; i < stepCount; i++) {
+                    residuals[lane * laneLength + firstStep + i] = window[firstIndex + i * laneCount + lane];
+                }
             }
         }
     }
@@ -69,7 +70,7 @@ final class Sweep {
     /** Zeroes the state and the sums of {@code lane}. */
     void resetLane(int lane) {
         signals.setState(lane, new double[0]);
-        for (int i = lane; i < laneSums.length; i += signals.getLaneCount()) {
+        for (int i = lane; i < laneSums.length; i += laneCount) {
             laneSums[i] = 0;
         }
     }
@@ -80,7 +81,6 @@ final class Sweep {
 
     /** Adds the recurrence's sums over all lanes, in lane order, to {@code sums}, and restarts them from zero. */
     void drainSums(double[] sums) {
-        int laneCount = signals.getLaneCount();
         double[] products = new double[laneSums.length / laneCount];
         for (int product = 0; product < products.length; product++) {
             for (int lane = 0; lane < laneCount; lane++) {
@@ -91,12 +91,11 @@ final class Sweep {
         Arrays.fill(laneSums, 0);
     }
 
-    private int runTile(long endStep, Program program) {
-        int stepCount = (int) Math.min(endStep - step, TILE_LENGTH - Math.floorMod(step, TILE_LENGTH));
-        signals.reserveSteps(stepCount);
-        source.readSteps(step, stepCount, signals.getElements(), signals.getIndex(Program.VALUES));
-        kernel.runTile(program, recurrence.getWeights(), signals, stepCount, laneSums);
-        signals.advanceSteps(stepCount);
+    private int runTile(long endStep, Kernel kernel) {
+        int stepCount = (int) Math.min(endStep - step, tileLength - (step & (tileLength - 1)));
+        signals.beginTile(rows, step, stepCount);
+        kernel.runTile(recurrence.getWeights(), signals, stepCount, laneSums);
+        signals.endTile(stepCount);
         step += stepCount;
         return stepCount;
     }

@@ -1,8 +1,11 @@
 package io.arimadb.model.series;
 
 import io.arimadb.model.kernel.ChunkEvaluation;
+import io.arimadb.model.kernel.KernelKind;
 import io.arimadb.model.summary.ResidualTasks;
 import io.arimadb.model.summary.SummaryTask;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** Executes tasks on one chunk. A result depends only on the chunk's values and on its own {@link TaskInput}. */
@@ -26,13 +29,21 @@ public final class ChunkOperations {
 
     /** Returns one result per element of {@code inputs}, computed on the calling thread. */
     public static List<TaskResult> execute(ChunkValues values, List<TaskInput> inputs) {
-        return inputs.stream().map(input -> executeTask(values, input)).toList();
+        List<TaskInput> evaluationInputs = inputs.stream()
+                .filter(input -> input.task().operation() == EVALUATE)
+                .toList();
+        Iterator<TaskResult> evaluations = ChunkEvaluation.evaluateTasks(values, evaluationInputs, KernelKind.TIERED)
+                .iterator();
+        List<TaskResult> results = new ArrayList<>();
+        for (TaskInput input : inputs) {
+            results.add(input.task().operation() == EVALUATE ? evaluations.next() : executeTask(values, input));
+        }
+        return results;
     }
 
     private static TaskResult executeTask(ChunkValues values, TaskInput input) {
         int operation = input.task().operation();
         return switch (operation) {
-            case EVALUATE -> ChunkEvaluation.evaluateTask(values, input);
             case RESIDUALS -> new TaskResult(new double[0], List.of(ChunkEvaluation.computeResiduals(values, input)));
             case SUMMARIZE -> SummaryTask.execute(values, input);
             case RESIDUAL_RANGE -> ResidualTasks.executeRange(values, input);

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  */
 public final class ChunkValues {
     /** Independent of the hardware's vector width, because it determines the summation order. */
-    public static final int LANE_COUNT = 16;
+    public static final int LANE_COUNT = 8;
 
     private static final int MAX_MEMOIZED_COUNT = 16;
 

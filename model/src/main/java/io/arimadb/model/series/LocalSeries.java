@@ -3,8 +3,7 @@ package io.arimadb.model.series;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Blocking;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,9 +61,7 @@ public final class LocalSeries implements ChunkedSeries {
 
     @Override
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
-        if (Thread.currentThread().isInterrupted()) {
-            throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the fit was canceled");
-        }
+        Blocking.checkInterrupted();
         return mergeResults(IntStream.range(0, chunks.size())
                 .parallel()
                 .mapToObj(i -> runOnChunk(task, i, chunkInputs.isEmpty() ? new double[0] : chunkInputs.get(i)))

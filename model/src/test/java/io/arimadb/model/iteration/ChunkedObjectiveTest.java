@@ -13,7 +13,14 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
+import io.arimadb.model.kernel.Recurrence;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.TaskResult;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +38,7 @@ class ChunkedObjectiveTest {
     private static final FitOptions UNSEEDED = FitOptions.DEFAULT.withSeedStates(false);
     private static final FitOptions PLAIN = UNSEEDED.withLagging(Lagging.PLAIN);
     private static final Order OVER_DIFFERENCED = Order.of(1, 1, 1);
+    private static final double[] FAST_DECAY = {0.3, 0.4};
     private static final double[] NEAR_UNIT_ROOT = {0.3, -0.99999};
 
     static Stream<Arguments> listCases() {
@@ -174,7 +182,41 @@ class ChunkedObjectiveTest {
         }
     }
 
-    private static List<Double> recordMismatches(LocalSeries series, FitOptions options, double[] coefficients) {
+    @Test
+    void ordinaryOrderTakesOnePassWithoutPerChunkTraffic() {
+        LocalSeries rows = LocalSeries.of(generateNoise(20_000), 50);
+        InterceptedSeries series = new InterceptedSeries(rows, (task, chunkInputs) -> {
+            TaskResult result = rows.runTask(task, chunkInputs);
+            assertThat(chunkInputs).isEmpty();
+            assertThat(result.chunkOutputs().subList(0, 49)).allMatch(output -> output.length == 0);
+            return result;
+        });
+        assertThat(recordMismatches(series, FitOptions.DEFAULT, FAST_DECAY)).hasSize(1);
+        assertThat(recordMismatches(rows, UNSEEDED, FAST_DECAY)).hasSize(2);
+    }
+
+    @Test
+    void wrongSeedsAreDetectedAndCorrected() {
+        double[] values = generateNoise(20_000);
+        LocalSeries rows = LocalSeries.of(values, 50);
+        Recurrence recurrence = new Recurrence(OVER_DIFFERENCED, FAST_DECAY, HESSIAN);
+        // Seeding from 18 rows leaves an error of 0.4^18 = 7e-8.
+        ChunkTask shortSeeds =
+                new RecurrenceTask(recurrence, values.length, 18, Seeding.CHUNKS, Output.SUMS).toChunkTask();
+        List<Double> mismatches = new ArrayList<>();
+        InterceptedSeries series = new InterceptedSeries(
+                rows, (task, chunkInputs) -> rows.runTask(mismatches.isEmpty() ? shortSeeds : task, chunkInputs));
+        Objective objective = new ChunkedObjective(
+                series, OVER_DIFFERENCED, FitOptions.DEFAULT, (_, mismatch) -> mismatches.add(mismatch));
+        assertClose(
+                objective.evaluate(FAST_DECAY, HESSIAN),
+                evaluateSequentially(values, OVER_DIFFERENCED, FAST_DECAY),
+                1e-12);
+        assertThat(mismatches).hasSize(3);
+        assertThat(mismatches.getFirst()).isBetween(1e-9, 1e-4);
+    }
+
+    private static List<Double> recordMismatches(ChunkedSeries series, FitOptions options, double[] coefficients) {
         List<Double> mismatches = new ArrayList<>();
         new ChunkedObjective(series, OVER_DIFFERENCED, options, (_, mismatch) -> mismatches.add(mismatch))
                 .evaluate(coefficients, HESSIAN);

@@ -1,0 +1,64 @@
+package io.arimadb.model.kernel;
+
+import com.sun.management.ThreadMXBean;
+import io.arimadb.common.Blocking;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the JIT compiler optimize generated loops by calling them on zeros. A vector loop allocates on every operation
+ * until it is optimized and never afterwards, which shows when it is ready.
+ */
+final class LoopCompiler {
+    /** The one background thread that waits for compilations. */
+    static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("kernel-compiler").daemon().factory());
+
+    private static final Logger LOG = LoggerFactory.getLogger(LoopCompiler.class);
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    /** Short calls reach the invocation threshold first, which avoids a second, on-stack compilation. */
+    private static final int MAX_STEP_COUNT = 8;
+
+    private static final int CALLS_PER_ROUND = 64;
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
+    private static final int MAX_ROUND_COUNT = 20_000;
+
+    private LoopCompiler() {}
+
+    /** Waits until all {@code loops} are optimized, and returns false if that does not happen. */
+    static boolean awaitCompilation(Map<Loop.Shape, Loop> loops) {
+        Map<Loop.Shape, Loop> pending = new HashMap<>(loops);
+        for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+            pending.entrySet().removeIf(entry -> measureAllocatedBytes(entry.getKey(), entry.getValue()) == 0);
+            if (pending.isEmpty()) {
+                return true;
+            }
+            Blocking.sleep(ROUND_INTERVAL);
+        }
+        LOG.warn(
+                "The JIT compiler did not optimize {} generated loops; their order stays on the generic kernel",
+                pending.size());
+        return false;
+    }
+
+    private static long measureAllocatedBytes(Loop.Shape shape, Loop loop) {
+        int[] zeros = new int[shape.registerLags().size() + shape.weightCount()];
+        Loop.Binding binding = new Loop.Binding(zeros, zeros, zeros, 0);
+        double[][] windows = new double[1][(FusedStage.MAX_REGISTER_LAG + MAX_STEP_COUNT) * shape.laneCount()];
+        int[] stepIndexes = {FusedStage.MAX_REGISTER_LAG * shape.laneCount()};
+        double[] weights = {0};
+        double[] laneSums = new double[shape.body().products().size() * shape.laneCount()];
+        long initialBytes = THREADS.getCurrentThreadAllocatedBytes();
+        for (int call = 0; call < CALLS_PER_ROUND; call++) {
+            loop.runSteps(binding, windows, stepIndexes, weights, laneSums, 0, 1 + call % MAX_STEP_COUNT);
+        }
+        return THREADS.getCurrentThreadAllocatedBytes() - initialBytes;
+    }
+}

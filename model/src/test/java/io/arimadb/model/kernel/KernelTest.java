@@ -1,0 +1,133 @@
+package io.arimadb.model.kernel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shows that a result's bits depend on neither the kernel, the vector width, nor the other tasks in a scan. */
+class KernelTest {
+    private static final List<Order> ORDERS = OrderList.parse(
+            "(0,0,0); (3,1,0); (2,1,2); (0,2,6); (12,0,1); (14,1,17); (2,0,1)(1,0,1)[3](0,1,1)[21]; (0,1,2)(2,0,2)[2]");
+    private static final int[] EDGE_ROW_COUNTS = {1, 127, 160, 1023, 1024, 1031, 8191, 8192, 8201};
+
+    @Property(seed = "1", tries = 60)
+    void vectorKernelsMatchScalarTwinBitForBit(@ForAll long seed) {
+        Random random = new Random(seed);
+        ChunkValues chunk = createChunk(random, EDGE_ROW_COUNTS[random.nextInt(EDGE_ROW_COUNTS.length)]);
+        List<TaskInput> inputs = List.of(createInput(random, ORDERS.get(random.nextInt(ORDERS.size()))));
+        double[] expected = evaluateTasks(chunk, inputs, KernelKind.SCALAR);
+        assertThat(expected[0]).isPositive().isFinite();
+        assertThat(evaluateTasks(chunk, inputs, KernelKind.GENERIC)).isEqualTo(expected);
+        assertThat(evaluateTasks(chunk, inputs, KernelKind.FUSED)).isEqualTo(expected);
+    }
+
+    @Property(seed = "1", tries = 10)
+    void sharedScanMatchesSeparateScansBitForBit(@ForAll long seed) {
+        Random random = new Random(seed);
+        ChunkValues chunk = createChunk(random, 1 + random.nextInt(30_000));
+        List<TaskInput> inputs = createInputs(random);
+        double[] expected = Doubles.concat(inputs.stream()
+                .map(input -> evaluateTasks(chunk, List.of(input), KernelKind.TIERED))
+                .toArray(double[][]::new));
+        assertThat(evaluateTasks(chunk, inputs, KernelKind.TIERED)).isEqualTo(expected);
+    }
+
+    @Test
+    void hotProgramSwitchesToFusedKernelWithoutChangingBits() {
+        ChunkValues chunk = createChunk(new Random(1), 1 << 20);
+        Recurrence recurrence =
+                new Recurrence(Order.of(1, 1, 3), new double[] {0.5, 0.3, 0.2, 0.1}, DerivativeOrder.GRADIENT);
+        RecurrenceTask task = RecurrenceTask.of(recurrence, chunk.getRowCount(), Seeding.LANES);
+        List<TaskInput> inputs = List.of(new TaskInput(task.toChunkTask(), 0, new double[0], new double[0]));
+        double[] expected = evaluateTasks(chunk, inputs, KernelKind.SCALAR);
+        TieredKernel kernel = recurrence.getGraphs().exact().sumKernels().interleaved();
+        await().atMost(Duration.ofMinutes(5)).pollInterval(Duration.ofMillis(5)).until(() -> {
+            boolean isCompiled = kernel.isCompiled();
+            assertThat(evaluateTasks(chunk, inputs, KernelKind.TIERED)).isEqualTo(expected);
+            return isCompiled;
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 32})
+    void narrowerVectorsGiveIdenticalBits(int vectorBytes) throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--add-modules=jdk.incubator.vector",
+                        "-XX:MaxVectorSize=" + vectorBytes,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        KernelTest.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        int expectedBytes = Math.min(vectorBytes, VectorKernel.SPECIES.vectorByteSize());
+        int expectedHash = hashResults(KernelKind.SCALAR);
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+                .contains(List.of(expectedBytes, expectedHash, expectedHash).toString());
+    }
+
+    /** The child process of {@link #narrowerVectorsGiveIdenticalBits}. */
+    public static void main(String[] arguments) {
+        System.out.println(List.of(
+                VectorKernel.SPECIES.vectorByteSize(), hashResults(KernelKind.GENERIC), hashResults(KernelKind.FUSED)));
+    }
+
+    private static int hashResults(KernelKind kind) {
+        Random random = new Random(1);
+        return Arrays.hashCode(evaluateTasks(createChunk(random, 3001), createInputs(random), kind));
+    }
+
+    private static ChunkValues createChunk(Random random, int rowCount) {
+        return ChunkValues.write(
+                random.doubles(rowCount).toArray(),
+                rowCount,
+                Arena.ofAuto().allocate(ChunkValues.getByteSize(rowCount)));
+    }
+
+    private static List<TaskInput> createInputs(Random random) {
+        return ORDERS.stream().map(order -> createInput(random, order)).toList();
+    }
+
+    private static TaskInput createInput(Random random, Order order) {
+        double bound = 1.0 / Math.max(2, order.factors().getFirst().q());
+        double[] coefficients = random.doubles(order.getCoefficientCount() + random.nextInt(2), -bound, bound)
+                .toArray();
+        Recurrence recurrence = new Recurrence(order, coefficients, DerivativeOrder.values()[random.nextInt(3)]);
+        RecurrenceTask task = RecurrenceTask.of(recurrence, 1L << 34, Seeding.values()[random.nextInt(3)]);
+        long firstRowIndex = random.nextBoolean() ? order.getConditioningRowCount() : 1L << 33;
+        // Tasks belong to one of two snapshots, whose rows before the chunk differ.
+        double[] history = new Random(random.nextInt(2))
+                .doubles(Math.min(firstRowIndex, task.getHistoryLength()))
+                .toArray();
+        Doubles.reverse(history);
+        return new TaskInput(task.toChunkTask(), firstRowIndex, history, new double[0]);
+    }
+
+    /** Returns each task's sums and output, concatenated. */
+    private static double[] evaluateTasks(ChunkValues chunk, List<TaskInput> inputs, KernelKind kind) {
+        return ChunkEvaluation.evaluateTasks(chunk, inputs, kind).stream()
+                .map(result ->
+                        Doubles.concat(result.sums(), result.chunkOutputs().getFirst()))
+                .flatMapToDouble(Arrays::stream)
+                .toArray();
+    }
+}
