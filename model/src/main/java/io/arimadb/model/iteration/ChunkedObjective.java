@@ -35,6 +35,9 @@ public final class ChunkedObjective implements Objective {
     /** A longer history is a transfer through the coordinator, which must cost less than the pass that it saves. */
     private static final int MAX_TRANSFERRED_HISTORY_LENGTH = 1 << 16;
 
+    /** The coordinator holds a few copies of the states of all chunks. */
+    private static final long MAX_STATE_BYTES = 256L << 20;
+
     /** A pass that started from the true states. */
     private record SettledPass(RecurrenceTask task, List<double[]> chunkInputs, double[] sums, double[] endState) {}
 
@@ -88,6 +91,7 @@ public final class ChunkedObjective implements Objective {
                 return seededPass.get();
             }
         }
+        checkStateSize(task);
         ScannedPass pass = options.lagging() == Lagging.PLAIN
                 ? settleByLagging(task, initialStates)
                 : settleByCorrection(task, initialStates);
@@ -155,6 +159,22 @@ public final class ChunkedObjective implements Objective {
                 task.output() == Output.SUMS ? result.sums()[0] : Double.NaN,
                 scan.mismatch().relative());
         return new ScannedPass(chunkInputs, result, scan);
+    }
+
+    private void checkStateSize(RecurrenceTask task) {
+        long stateBytes = 0;
+        long firstRowIndex = 0;
+        for (int chunk = 0; chunk < series.getChunkCount(); chunk++) {
+            stateBytes += (long) task.getStateLength(firstRowIndex) * Double.BYTES;
+            firstRowIndex += series.getChunkRowCount(chunk);
+        }
+        if (stateBytes > MAX_STATE_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the boundary states of order " + order + " on " + series.getChunkCount() + " chunks take "
+                            + (stateBytes >> 20) + " MiB, but the limit is " + (MAX_STATE_BYTES >> 20)
+                            + " MiB; raise chunk_rows or fit a shorter time range");
+        }
     }
 
     private void checkLanes(RecurrenceTask task, TaskResult result) {

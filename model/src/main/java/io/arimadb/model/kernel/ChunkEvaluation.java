@@ -2,6 +2,7 @@ package io.arimadb.model.kernel;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import io.arimadb.common.Blocking;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
@@ -93,6 +94,7 @@ public final class ChunkEvaluation {
     }
 
     private static void advanceSweeps(List<LaneIteration> iterations, int endStep) {
+        Blocking.checkInterrupted();
         for (LaneIteration iteration : iterations) {
             iteration.advanceSweep(endStep);
         }

@@ -1,11 +1,11 @@
 package io.arimadb.model.kernel;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -21,6 +21,7 @@ import org.apache.commons.numbers.core.DD;
 final class FactorTransfer {
     private static final double NEGLIGIBLE_WEIGHT = 1e-14;
     private static final int MAX_DECAY_EXPONENT = 36;
+    private static final int MAX_CACHED_LENGTH_COUNT = 16;
 
     private final double[] theta;
     private final int period;
@@ -29,7 +30,10 @@ final class FactorTransfer {
     /** Element {@code i} is {@code x^(2^i)}. */
     private final List<DD[][]> squares = new ArrayList<>();
 
-    private final Map<Integer, DD[][][]> weightsByRowCount = new HashMap<>();
+    private final Cache<Integer, DD[][][]> weightsByRowCount = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_LENGTH_COUNT)
+            .executor(Runnable::run)
+            .build();
 
     /** Creates the transfer for {@code blocks}, the state blocks of the filters that invert {@code theta}. */
     FactorTransfer(double[] theta, int period, List<StateBlock> blocks) {
@@ -87,7 +91,7 @@ final class FactorTransfer {
     }
 
     private synchronized DD[][][] getWeights(int rowCount) {
-        return weightsByRowCount.computeIfAbsent(rowCount, this::computeWeights);
+        return weightsByRowCount.get(rowCount, this::computeWeights);
     }
 
     private DD[][][] computeWeights(int rowCount) {

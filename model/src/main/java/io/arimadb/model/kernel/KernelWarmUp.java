@@ -5,7 +5,6 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
-import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,8 +44,7 @@ public final class KernelWarmUp {
             RecurrenceTask task = RecurrenceTask.of(recurrence, 3L * ROW_COUNT, Seeding.CHUNKS);
             inputs.add(new TaskInput(task.toChunkTask(), ROW_COUNT, values, new double[0]));
         }
-        ChunkValues chunk =
-                ChunkValues.write(values, ROW_COUNT, Arena.ofAuto().allocate(ChunkValues.getByteSize(ROW_COUNT)));
+        ChunkValues chunk = ChunkValues.copyOf(values);
         for (int pass = 0; pass < PASS_COUNT; pass++) {
             ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
         }

@@ -25,6 +25,7 @@ public record RecurrenceTask(
     /** Lets the chunks of a pass share the transfers, which take milliseconds to compute for a high order. */
     private static final LoadingCache<ImmutableDoubleArray, RecurrenceTask> DECODED = Caffeine.newBuilder()
             .maximumSize(256)
+            .softValues()
             .executor(Runnable::run)
             .build(parameters -> decodeParameters(DoubleBuffer.wrap(parameters.toArray())));
 
@@ -62,6 +63,11 @@ public record RecurrenceTask(
     /** Returns how many rows before a chunk the task reads. */
     public long getHistoryLength() {
         return getConditioningRowCount() + (seeding == Seeding.CHUNKS ? decayLength : 0);
+    }
+
+    /** Returns the number of doubles in the state of a chunk that starts at {@code firstRowIndex}. */
+    public int getStateLength(long firstRowIndex) {
+        return selectGraph(firstRowIndex).getStateLength();
     }
 
     public ChunkTask toChunkTask() {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -36,7 +37,7 @@ public final class ChunkValues {
         return (long) rowCount * Double.BYTES;
     }
 
-    /** Interleaves the first {@code rowCount} of {@code values} into {@code target}, ideally aligned to 64 bytes. */
+    /** Interleaves the first {@code rowCount} of {@code values} into {@code target}. */
     public static ChunkValues write(double[] values, int rowCount, MemorySegment target) {
         int laneLength = rowCount / LANE_COUNT;
         for (int step = 0; step < laneLength; step++) {
@@ -49,6 +50,11 @@ public final class ChunkValues {
         MemorySegment.copy(
                 values, tailIndex, target, JAVA_DOUBLE_UNALIGNED, getByteSize(tailIndex), rowCount - tailIndex);
         return wrap(target, rowCount);
+    }
+
+    /** Copies {@code values} to native memory that the garbage collector frees. */
+    public static ChunkValues copyOf(double[] values) {
+        return write(values, values.length, Arena.ofAuto().allocate(getByteSize(values.length), Double.BYTES));
     }
 
     /** Wraps the bytes that {@link #write} produced. */

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
 import io.arimadb.common.Blocking;
-import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +15,6 @@ import java.util.stream.IntStream;
 
 /** A series whose chunks are in this process. Tasks run on the common fork-join pool. */
 public final class LocalSeries implements ChunkedSeries {
-    private static final int CACHE_LINE_BYTES = 64;
-
     private final List<ChunkValues> chunks;
     private final long[] firstRowIndexes;
     private final Map<Object, Supplier<?>> memoized = new ConcurrentHashMap<>();
@@ -33,13 +30,11 @@ public final class LocalSeries implements ChunkedSeries {
 
     /** Copies {@code values} into {@code chunkCount} chunks whose row counts differ by at most one. */
     public static LocalSeries of(double[] values, int chunkCount) {
-        Arena arena = Arena.ofAuto();
         List<ChunkValues> chunks = new ArrayList<>();
         for (long i = 0; i < chunkCount; i++) {
             double[] rows = Arrays.copyOfRange(
                     values, (int) (i * values.length / chunkCount), (int) ((i + 1) * values.length / chunkCount));
-            long byteSize = ChunkValues.getByteSize(rows.length);
-            chunks.add(ChunkValues.write(rows, rows.length, arena.allocate(byteSize, CACHE_LINE_BYTES)));
+            chunks.add(ChunkValues.copyOf(rows));
         }
         return new LocalSeries(chunks);
     }

@@ -216,6 +216,15 @@ class ChunkedObjectiveTest {
         assertThat(mismatches.getFirst()).isBetween(1e-9, 1e-4);
     }
 
+    @Test
+    void refusesStatesAboveTheMemoryLimit() {
+        LocalSeries series = LocalSeries.of(generateNoise(20_000), 4000);
+        Objective objective = new ChunkedObjective(
+                series, Order.parse("(0,0,0)(0,0,1)[4096]"), FitOptions.DEFAULT, PassListener.NONE);
+        assertThatThrownBy(() -> objective.evaluate(new double[] {0.5}, HESSIAN))
+                .hasMessageContainingAll("4000 chunks take 375 MiB", "raise chunk_rows");
+    }
+
     private static List<Double> recordMismatches(ChunkedSeries series, FitOptions options, double[] coefficients) {
         List<Double> mismatches = new ArrayList<>();
         new ChunkedObjective(series, OVER_DIFFERENCED, options, (_, mismatch) -> mismatches.add(mismatch))

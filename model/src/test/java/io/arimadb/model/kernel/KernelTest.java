@@ -11,7 +11,6 @@ import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -97,10 +96,7 @@ class KernelTest {
     }
 
     private static ChunkValues createChunk(Random random, int rowCount) {
-        return ChunkValues.write(
-                random.doubles(rowCount).toArray(),
-                rowCount,
-                Arena.ofAuto().allocate(ChunkValues.getByteSize(rowCount)));
+        return ChunkValues.copyOf(random.doubles(rowCount).toArray());
     }
 
     private static List<TaskInput> createInputs(Random random) {
