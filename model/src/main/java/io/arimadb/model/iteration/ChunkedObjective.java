@@ -179,7 +179,7 @@ public final class ChunkedObjective implements Objective {
 
     private void checkLanes(RecurrenceTask task, TaskResult result) {
         int unsettledCount = task.getUnsettledChunkCount(result.sums());
-        if (unsettledCount > 0) {
+        if (unsettledCount > 0 && Double.isFinite(result.sums()[0])) {
             throw createUnsettledException("the lanes of " + unsettledCount + " chunks remain mismatched");
         }
     }

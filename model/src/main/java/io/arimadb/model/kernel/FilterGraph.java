@@ -28,7 +28,7 @@ record FilterGraph(
         int residualSignal,
         int[] maxLags,
         List<StateBlock> stateBlocks) {
-    static final int MAX_TILE_LENGTH = 1024;
+    static final int MAX_TILE_LENGTH = 512;
 
     private static final int MIN_TILE_LENGTH = 128;
     private static final int MAX_SINGLE_LOOP_LENGTH = 16;
