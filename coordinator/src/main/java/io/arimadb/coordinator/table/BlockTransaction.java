@@ -40,6 +40,7 @@ final class BlockTransaction implements Transaction {
     private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
 
     private @Nullable Long transactionId;
+    private @Nullable ReplicaVerifier verifier;
     private int blockCount;
     private boolean isClosed;
 
@@ -142,6 +143,9 @@ final class BlockTransaction implements Transaction {
     public synchronized void commit() {
         checkState(!isClosed, "the transaction has ended");
         pendingByTable.values().forEach(PendingRows::flush);
+        if (verifier != null) {
+            statements.replaceAll(verifier::verifyReplicas);
+        }
         if (!statements.isEmpty() || transactionId != null) {
             catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
         }
@@ -172,6 +176,9 @@ final class BlockTransaction implements Transaction {
     }
 
     private synchronized BlockId createBlockId() {
+        if (verifier == null) {
+            verifier = new ReplicaVerifier(client, placement);
+        }
         return new BlockId(getTransactionId(), blockCount++);
     }
 
