@@ -69,3 +69,21 @@ three to one core together with 16 busy loops, and writes for 40 s.
 We expected the shortest setting to flap on one core, and it did not. We took the longest one that stays within 2 s, to
 leave slack for garbage collection. While the three JVMs were starting on one core, both shorter settings reached term 3
 before settling. Raft has its own port and platform threads, so busy virtual threads cannot delay a heartbeat.
+
+## The search queue
+
+Capacity is counted in running fits, per size class of the table. Counting searches would let a few slow orders hold
+every slot, and one shared queue would put short series behind a long sort; neither was built, and the limits are untuned.
+
+Three coordinators and two workers, each limited to 4 processors, through SQL: 400 searches of twelve orders from 40 users,
+evenly spread over 60 s, on warm tables. All completed within 60.6 s, with no election. This load is too light to fill the queue,
+which only `FitServiceTest` does.
+
+| Rows | Searches | p50 / p95 / maximum, s |
+|---|---|---|
+| 5e4 | 283 | 0.07 / 0.14 / 0.21 |
+| 3e6 | 96 | 0.17 / 0.42 / 0.54 |
+| 3e7 | 21 | 1.27 / 2.07 / 2.23 |
+
+With the leader hit 60 ms into a 0.2 s search, the search took 1.38, 1.84 and 2.22 s after SIGKILL, and 1.37, 1.80 and
+3.12 s after SIGSTOP.

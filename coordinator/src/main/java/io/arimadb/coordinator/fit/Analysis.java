@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.Correlogram;
@@ -44,7 +45,8 @@ final class Analysis {
 
     AnalysisResponse computeResponse(Catalog catalog, Function<BlockReservation, BlockTarget> blockReserver) {
         // An open transaction keeps the table's blocks through a concurrent compaction or DROP.
-        long transactionId = catalog.execute(
+        long transactionId = LoggedTransactions.begin(
+                catalog,
                 CatalogCommands.beginTransaction(List.of(request.getSeries().getTableId())));
         try {
             TableSnapshot table = catalog.getLocalState().getTable(selection.tableName());
@@ -66,7 +68,7 @@ final class Analysis {
                 };
             }
         } finally {
-            catalog.execute(CatalogCommands.abortTransaction(transactionId));
+            LoggedTransactions.abortInBackground(catalog, transactionId);
         }
     }
 

@@ -12,14 +12,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens and aborts transactions in the catalog. One that stays open holds back garbage collection. */
-final class LoggedTransactions {
+public final class LoggedTransactions {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoggedTransactions.class);
     private static final int MAX_ABORT_COUNT = 100;
 
     private LoggedTransactions() {}
 
     /** If the caller is interrupted, the transaction is aborted as soon as its id is known. */
-    static long begin(Catalog catalog, CatalogCommand beginCommand) {
+    public static long begin(Catalog catalog, CatalogCommand beginCommand) {
         CompletableFuture<Long> id =
                 CompletableFuture.supplyAsync(() -> catalog.execute(beginCommand), Thread::startVirtualThread);
         try {
@@ -36,7 +36,7 @@ final class LoggedTransactions {
         }
     }
 
-    static void abortInBackground(Catalog catalog, long transactionId) {
+    public static void abortInBackground(Catalog catalog, long transactionId) {
         Thread.startVirtualThread(() -> {
             for (int abortCount = 0; abortCount < MAX_ABORT_COUNT; abortCount++) {
                 try {

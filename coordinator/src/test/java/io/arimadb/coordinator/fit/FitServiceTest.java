@@ -210,7 +210,7 @@ class FitServiceTest {
                 .isEqualTo(Correlogram.ofSeries(allRows, Order.of(0, 1, 0), 10));
         assertRefused(
                 ErrorCode.INVALID_SERIES, "needs 510 rows", () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0)));
-        assertThat(catalog.read().getOpenTransactions()).isEmpty();
+        await().atMost(TIMEOUT).until(() -> catalog.read().getOpenTransactions().isEmpty());
     }
 
     private static SearchRequest createRequestWithOptions(int chunkRows) {
