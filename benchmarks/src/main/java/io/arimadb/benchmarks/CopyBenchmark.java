@@ -13,7 +13,6 @@ import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -27,6 +26,7 @@ public final class CopyBenchmark {
     private static final int DEFAULT_ROW_COUNT = 40_000_000;
     private static final int REPEAT_COUNT = 4;
     private static final int MESSAGE_BYTES = 64 << 10;
+    private static final String COPY_OUT = "COPY readings TO STDOUT (FORMAT binary)";
 
     private final Connection connection;
     private final CopyManager copies;
@@ -65,14 +65,9 @@ public final class CopyBenchmark {
         }
         measureLoad(keyType, "csv", data.toByteArray());
         data.reset();
-        copies.copyOut("COPY readings TO STDOUT (FORMAT binary)", data);
+        copies.copyOut(COPY_OUT, data);
         measureLoad(keyType, "binary", data.toByteArray());
-        for (String format : List.of("binary", "csv")) {
-            printRates(
-                    keyType + ' ' + format + " out",
-                    () -> copies.copyOut(
-                            "COPY readings TO STDOUT (FORMAT " + format + ')', OutputStream.nullOutputStream()));
-        }
+        printRates(keyType + " binary out", () -> copies.copyOut(COPY_OUT, OutputStream.nullOutputStream()));
     }
 
     private void measureLoad(String keyType, String format, byte[] data) throws Exception {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.command;
 
 import io.arimadb.common.Blocking;
+import io.arimadb.common.FairExecutor;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
@@ -19,7 +20,7 @@ import io.arimadb.storage.RowBatch;
 import java.util.List;
 
 /** Runs COPY. */
-public record CopyCommands(QueryEngine engine, QueryContext context, ClientChannel channel) {
+public record CopyCommands(QueryEngine engine, QueryContext context, ClientChannel channel, FairExecutor executor) {
     public String copyIn(Statement.CopyIn copy) {
         Transaction transaction = context.getTransaction();
         ColumnSelection selection =
@@ -29,6 +30,7 @@ public record CopyCommands(QueryEngine engine, QueryContext context, ClientChann
                 selection,
                 copy.options(),
                 context.getTimeZone(),
+                executor,
                 rows -> transaction.append(copy.tableName(), rows));
         return "COPY "
                 + loader.loadRows(channel.startCopyIn(

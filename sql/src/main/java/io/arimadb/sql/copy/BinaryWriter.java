@@ -3,6 +3,11 @@ package io.arimadb.sql.copy;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.DateTimes;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.RowBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -26,10 +31,37 @@ final class BinaryWriter extends CopyWriter {
     public void writeRow(IntFunction<@Nullable Object> values) {
         beginRow(columns.size());
         for (int index = 0; index < columns.size(); index++) {
-            Object value = values.apply(index);
-            output.writeValue(value == null ? null : columns.get(index).type().encodeBinary(value));
+            writeValue(index, values.apply(index));
         }
         output.endMessage();
+    }
+
+    @Override
+    public void writeBatch(RowBatch batch) {
+        for (int rowIndex = 0; rowIndex < batch.getRowCount(); rowIndex++) {
+            beginRow(batch.getColumnCount());
+            for (int columnIndex = 0; columnIndex < batch.getColumnCount(); columnIndex++) {
+                writeStoredValue(columnIndex, batch.getColumn(columnIndex), rowIndex);
+            }
+            output.endMessage();
+        }
+    }
+
+    /** Writes the 8-byte types without boxing. */
+    private void writeStoredValue(int columnIndex, ColumnVector vector, int rowIndex) {
+        ColumnType type = vector.getType();
+        boolean isTimestamp = type == ColumnType.TIMESTAMP || type == ColumnType.TIMESTAMPTZ;
+        if ((isTimestamp || type == ColumnType.BIGINT || type == ColumnType.DOUBLE_PRECISION)
+                && !vector.isNull(rowIndex)) {
+            long bits = vector.getLongs()[rowIndex];
+            output.writeInt(Long.BYTES).writeLong(isTimestamp ? bits - DateTimes.POSTGRES_EPOCH_MICROS : bits);
+        } else {
+            writeValue(columnIndex, ColumnTypes.getValue(vector, rowIndex));
+        }
+    }
+
+    private void writeValue(int columnIndex, @Nullable Object value) {
+        output.writeValue(value == null ? null : columns.get(columnIndex).type().encodeBinary(value));
     }
 
     @Override

@@ -3,23 +3,31 @@ package io.arimadb.sql.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.FairExecutor;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.protocol.CopyInput;
 import io.arimadb.storage.RowBatch;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** Runs COPY FROM: cuts the stream into buffers at row boundaries, parses them, and passes their rows on in order. */
+/** Runs COPY FROM: cuts the stream into buffers at row boundaries, parses them in parallel, and passes their rows on in order. */
 public final class CopyLoader {
     private static final int BUFFER_BYTES = 256 << 10;
+    private static final int PENDING_BUFFERS_PER_THREAD = 2;
 
     private final String tableName;
     private final ColumnSelection selection;
     private final CopyOptions options;
     private final ZoneId timeZone;
     private final Consumer<RowBatch> rowConsumer;
+    private final FairExecutor executor;
+    private final Queue<Future<CopyReader.Result>> pendingResults = new ArrayDeque<>();
     private long lineCount;
     private long rowCount;
     private boolean hasEndMarker;
@@ -29,11 +37,13 @@ public final class CopyLoader {
             ColumnSelection selection,
             CopyOptions options,
             ZoneId timeZone,
+            FairExecutor executor,
             Consumer<RowBatch> rowConsumer) {
         this.tableName = tableName;
         this.selection = selection;
         this.options = options;
         this.timeZone = timeZone;
+        this.executor = executor;
         this.rowConsumer = rowConsumer;
     }
 
@@ -52,11 +62,13 @@ public final class CopyLoader {
                 if (length > 0 || isFirstBuffer) {
                     parseBuffer(bytes, length, isFirstBuffer);
                 }
+                consumeResults(0);
                 return rowCount;
             }
             int rowEnd = findLastRowEnd(bytes, isFirstBuffer);
             length -= rowEnd;
             if (length >= SqlLimits.MAX_COPY_ROW_BYTES) {
+                consumeResults(0);
                 throw addLineNumber(new ArimadbException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "row exceeds the limit of " + SqlLimits.MAX_COPY_ROW_BYTES
@@ -94,7 +106,17 @@ public final class CopyLoader {
     }
 
     private void parseBuffer(byte[] bytes, int length, boolean isFirstBuffer) {
-        consumeResult(createReader(bytes, length).readBuffer(isFirstBuffer));
+        pendingResults.add(
+                executor.submit(this, () -> createReader(bytes, length).readBuffer(isFirstBuffer)));
+        consumeResults(PENDING_BUFFERS_PER_THREAD * executor.getThreadCount());
+    }
+
+    private void consumeResults(int maxPendingCount) {
+        while (!pendingResults.isEmpty()
+                && (pendingResults.size() > maxPendingCount
+                        || pendingResults.element().isDone())) {
+            consumeResult(Blocking.await(pendingResults.remove()));
+        }
     }
 
     private void consumeResult(CopyReader.Result result) {

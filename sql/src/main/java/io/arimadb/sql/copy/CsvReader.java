@@ -1,5 +1,7 @@
 package io.arimadb.sql.copy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.time.ZoneId;
 
 /**
@@ -18,9 +20,13 @@ final class CsvReader extends DelimitedReader {
 
     /** Returns the index after the last line feed outside quotes, or 0. */
     static int findLastRowEnd(byte[] bytes, int length, CopyOptions options) {
-        int rowEnd = 0;
+        // String.indexOf is vectorized, which repays the copy: most buffers have no quote at all.
+        String text = new String(bytes, 0, length, ISO_8859_1);
+        int quoteIndex = text.indexOf(options.quote);
+        int plainLength = quoteIndex < 0 ? length : quoteIndex;
+        int rowEnd = text.lastIndexOf('\n', plainLength) + 1;
         boolean isQuoted = false;
-        for (int index = 0; index < length; index++) {
+        for (int index = plainLength; index < length; index++) {
             if (isQuoted && isEscapeSequence(bytes, index, length, options)) {
                 index++;
             } else if (bytes[index] == options.quote) {

@@ -56,6 +56,10 @@ public final class MessageWriter {
         return this;
     }
 
+    public void writeLong(long value) {
+        reserveBytes(Long.BYTES).putLong(value);
+    }
+
     @CanIgnoreReturnValue
     public MessageWriter writeBytes(byte[] bytes) {
         reserveBytes(bytes.length).put(bytes);

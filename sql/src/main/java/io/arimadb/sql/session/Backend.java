@@ -1,5 +1,6 @@
 package io.arimadb.sql.session;
 
+import io.arimadb.common.FairExecutor;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.table.TableService;
 import io.arimadb.sql.query.QueryEngine;
@@ -7,19 +8,30 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** The services that all sessions of a server share. {@code timer} runs timeouts. */
-public record Backend(Catalog catalog, TableService tables, QueryEngine engine, ScheduledExecutorService timer)
+public record Backend(
+        Catalog catalog,
+        TableService tables,
+        QueryEngine engine,
+        ScheduledExecutorService timer,
+        FairExecutor copyExecutor)
         implements AutoCloseable {
+    /** One session thread cannot read its socket fast enough to occupy more. */
+    private static final int MAX_COPY_THREAD_COUNT = 12;
+
     /** Takes ownership of {@code engine}. */
     public static Backend create(Catalog catalog, TableService tables, QueryEngine engine) {
         ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("sql-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
-        return new Backend(catalog, tables, engine, timer);
+        int copyThreadCount =
+                Math.min(MAX_COPY_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+        return new Backend(catalog, tables, engine, timer, new FairExecutor("sql-copy", copyThreadCount));
     }
 
     @Override
     public void close() {
         timer.shutdownNow();
+        copyExecutor.close();
         engine.close();
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.FairExecutor;
 import io.arimadb.sql.ByteMutator;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.protocol.ClientChannel;
@@ -31,6 +32,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +46,13 @@ class CopyFormatTest {
             0);
     private static final List<String> TEXT_FRAGMENTS =
             List.of("\n", "\r", "\\", "\"", "'", ",", "|", "\t", "\\N", "\\.", "NA", "é", "abc");
+
+    private static final FairExecutor EXECUTOR = new FairExecutor("copy-test", 4);
+
+    @AfterAll
+    static void closeExecutor() {
+        EXECUTOR.close();
+    }
 
     /** The stream spans many buffers, whose boundaries fall inside quotes, escapes and values. */
     @ParameterizedTest
@@ -167,7 +176,7 @@ class CopyFormatTest {
                 .forEach(index -> rows.add(
                         Arrays.asList(batch.getValue(0, index), batch.getValue(1, index), batch.getValue(2, index))));
         CopyLoader loader = new CopyLoader(
-                "t", ColumnSelection.of(SCHEMA, List.of()), parseOptions(options), ZoneOffset.UTC, collector);
+                "t", ColumnSelection.of(SCHEMA, List.of()), parseOptions(options), ZoneOffset.UTC, EXECUTOR, collector);
         assertThat(loader.loadRows(new ByteArrayInputStream(data)::readNBytes)).isEqualTo(rows.size());
         return rows;
     }
