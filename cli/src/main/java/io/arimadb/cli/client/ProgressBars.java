@@ -3,6 +3,7 @@ package io.arimadb.cli.client;
 import com.google.common.base.Strings;
 import java.io.Console;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -25,8 +26,19 @@ public final class ProgressBars {
                 .hideEta()
                 .continuousUpdate()
                 .setUpdateIntervalMillis(terminal ? 100 : 5000)
-                .setConsumer(
-                        terminal ? new LineRewriter() : new DelegatingProgressBarConsumer(System.err::println, WIDTH));
+                .setConsumer(terminal ? new LineRewriter() : createLinePrinter());
+    }
+
+    private static DelegatingProgressBarConsumer createLinePrinter() {
+        AtomicReference<String> lastLine = new AtomicReference<>("");
+        return new DelegatingProgressBarConsumer(
+                line -> {
+                    // The library renders the final state twice.
+                    if (!line.equals(lastLine.getAndSet(line))) {
+                        System.err.println(line);
+                    }
+                },
+                WIDTH);
     }
 
     private static final class LineRewriter extends DelegatingProgressBarConsumer {

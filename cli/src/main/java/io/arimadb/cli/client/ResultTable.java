@@ -61,10 +61,11 @@ public record ResultTable(List<Map<String, @Nullable Object>> rows) {
         return toText(rows.isEmpty() ? List.of() : List.copyOf(rows.getFirst().keySet()));
     }
 
-    /** Returns aligned columns with rounded numbers. A column that is null in every row is omitted. */
+    /** Returns aligned columns with rounded numbers. A column that is empty in every row is omitted. */
     public String toText(List<String> columnNames) {
         List<List<String>> columns = columnNames.stream()
-                .filter(name -> rows.stream().anyMatch(row -> row.get(name) != null))
+                .filter(name -> rows.stream()
+                        .anyMatch(row -> !formatValue(row.get(name)).isEmpty()))
                 .map(this::formatColumn)
                 .toList();
         return IntStream.rangeClosed(0, rows.size())

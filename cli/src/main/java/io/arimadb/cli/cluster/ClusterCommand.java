@@ -100,6 +100,7 @@ public final class ClusterCommand {
         row.put("pid", pid);
         row.put("running", pid != null);
         row.put("sql_port", spec.role() == Role.COORDINATOR ? spec.sqlPort() : null);
+        row.put("rpc_port", spec.rpcPort());
         row.put("http_port", spec.httpPort());
         row.put("data_dir", node.getDataDirectory().toString());
         return row;

@@ -96,11 +96,18 @@ public final class LoadCommand implements Callable<Integer> {
         List<String> defaultNames = tableColumns.stream().map(Column::name).toList();
         List<SourceFile> files = paths.parallelStream()
                 .map(path -> SourceFile.open(path, options, columnNames, defaultNames))
-                .filter(file -> !file.input().getSample().isEmpty())
                 .toList();
-        if (files.isEmpty()) {
-            throw new InvalidInputException("found no data rows in %s", paths.size() == 1 ? paths.getFirst() : paths);
+        List<SourceFile> filesWithRows = new ArrayList<>();
+        for (SourceFile file : files) {
+            if (file.input().getSample().isEmpty()) {
+                System.err.println(file.input().getPath() + " has no data rows");
+            } else {
+                filesWithRows.add(file);
+            }
         }
-        return files;
+        if (filesWithRows.isEmpty()) {
+            throw new InvalidInputException("found no data rows to load");
+        }
+        return filesWithRows;
     }
 }

@@ -64,9 +64,10 @@ final class HeaderDetector {
 
     /** Tests one column only, so that a row with an invalid or missing reading is never skipped as a title. */
     private static boolean isDataRow(Row row, int[] valueColumns) {
-        return valueColumns.length > 0
-                && row.hasValue(valueColumns[0])
-                && row.cells().size() >= valueColumns.length;
+        if (valueColumns.length == 0) {
+            return row.hasValues();
+        }
+        return row.hasValue(valueColumns[0]) && row.cells().size() >= valueColumns.length;
     }
 
     private static long countNames(Row row) {
