@@ -18,6 +18,8 @@ later terms and, for 5 s, only for a log as late as theirs. If some do not answe
 record contradicts it. A contradicted, empty or unreadable disk follows only a leader that the other nodes confirm, since
 it might otherwise help a leader that its own forgotten vote had deposed.
 
+With the disk check switched off, `RejoinTest` loses the acknowledged write in all three cases: empty, old and corrupt.
+
 ## Cost
 
 A restart of all nodes pays one extra round trip. A restart while a peer is down pays 5 s. Each coordinator exchanges one
