@@ -1,0 +1,84 @@
+package io.arimadb.coordinator.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.storage.BlockId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class BlockPlacementTest {
+    private static final int BLOCKS_PER_WORKER = 4;
+
+    @Property(seed = "1", tries = 30)
+    void interleavedTablesAreEachBalancedOnFewReplicaSets(@ForAll @IntRange(min = 3, max = 120) int workerCount) {
+        List<List<Integer>> replicaLists = placeBlocks(workerCount, _ -> true);
+        assertThat(countReplicas(replicaLists).entrySet())
+                .hasSize(workerCount)
+                .allMatch(entry -> entry.getCount() == 3 * BLOCKS_PER_WORKER);
+        assertThat(replicaLists.stream().map(Set::copyOf).distinct())
+                .allMatch(replicas -> replicas.size() == 3)
+                .hasSizeLessThanOrEqualTo(workerCount / 3 + 4);
+    }
+
+    @Test
+    void liveWorkersShareTheBlocksOfDeadGroupsEqually() {
+        assertThat(countReplicas(placeBlocks(60, workerId -> workerId > 45)).entrySet())
+                .hasSize(15)
+                .allMatch(entry -> entry.getElement() > 45 && entry.getCount() == 4 * 3 * BLOCKS_PER_WORKER);
+    }
+
+    private static Multiset<Integer> countReplicas(List<List<Integer>> replicaLists) {
+        return HashMultiset.create(Iterables.concat(replicaLists));
+    }
+
+    private static List<List<Integer>> placeBlocks(int workerCount, IntPredicate isLive) {
+        List<SegmentUsage> segments =
+                List.of(SegmentUsage.newBuilder().setDiskBudgetBytes(1 << 30).build());
+        Membership membership = new FixedMembership(IntStream.rangeClosed(1, workerCount)
+                .mapToObj(id -> new WorkerStatus(
+                        id, new NodeAddress("127.0.0.1", id), isLive.test(id), false, 1, 1, 0, segments))
+                .toList());
+        BlockPlacement placement = new BlockPlacement(new InMemoryCatalog(3), membership, new WorkerHealth());
+        List<List<Integer>> replicaLists = new ArrayList<>();
+        for (int sequence = 0; sequence < BLOCKS_PER_WORKER * workerCount; sequence++) {
+            replicaLists.add(
+                    placement.chooseTarget("first", new BlockId(1, sequence)).getReplicaWorkerIdsList());
+            placement.chooseTarget("second", new BlockId(2, sequence));
+        }
+        return replicaLists;
+    }
+
+    private record FixedMembership(List<WorkerStatus> workers) implements Membership {
+        @Override
+        public List<WorkerStatus> getWorkers() {
+            return workers;
+        }
+
+        @Override
+        public Optional<WorkerStatus> getStatus(int workerId) {
+            return Optional.of(workers.get(workerId - 1));
+        }
+
+        @Override
+        public void decommissionWorker(int workerId) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
