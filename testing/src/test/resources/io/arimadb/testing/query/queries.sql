@@ -88,6 +88,9 @@ SELECT date_trunc('day', max(ts)), round((SELECT 2.5::float8)), 9999999999999999
 SELECT count(*) FROM generate_series(1, 1000) WHERE round(random() * 3) NOT IN (0, 1, 2, 3);
 SELECT round(value), count(*) FROM readings GROUP BY round(value) ORDER BY round(value);
 SELECT extract(hour FROM ts), to_char(ts, 'MM') FROM demand GROUP BY extract(hour FROM ts), to_char(ts, 'MM') ORDER BY 1, 2;
+SELECT (max(ts) - min(ts)) / (count(*) - 1), count(*) / 2, interval '1 day' / (7 / 2) FROM demand;
+SELECT ts / 5, count(*) * interval '1 hour' / 2 FROM readings GROUP BY ts / 5 ORDER BY 1;
+SELECT label AS name, *, ts FROM readings WHERE ts > 1 ORDER BY readings.ts DESC;
 SELECT ts::date, count(*) FROM demand GROUP BY ts::date ORDER BY ts::date;
 SELECT count(*) FROM (SELECT * FROM readings LIMIT 3) first_rows;
 SELECT count(*) FROM readings HAVING min(ts) > 0;

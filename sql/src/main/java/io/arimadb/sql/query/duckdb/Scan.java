@@ -1,9 +1,15 @@
 package io.arimadb.sql.query.duckdb;
 
-import io.arimadb.coordinator.table.RowCursor;
+import com.google.common.collect.Iterators;
+import io.arimadb.common.Blocking;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.RowBatch;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +22,39 @@ public abstract class Scan {
         return new RowScan(rows);
     }
 
-    public static Scan ofBatches(RowCursor batches) {
-        return new BatchScan(batches);
+    public static Scan ofBatches(io.arimadb.coordinator.table.RowCursor cursor) {
+        return new BatchScan(Stream.generate(() -> Optional.ofNullable(cursor.readBatch())).takeWhile(Optional::isPresent).map(Optional::get).onClose(cursor::close));
     }
+
+    /** Returns a cursor that reads this scan without DuckDB. */
+    public RowCursor toCursor() {
+        Iterator<List<@Nullable Object>> rows = getRows();
+        return new RowCursor() {
+            private List<@Nullable Object> row = List.of();
+
+            @Override
+            public boolean next() {
+                if (Thread.currentThread().isInterrupted()) {
+                    throw Blocking.toCanceled(new InterruptedException());
+                }
+                boolean hasRow = rows.hasNext();
+                row = hasRow ? rows.next() : List.of();
+                return hasRow;
+            }
+
+            @Override
+            public @Nullable Object getValue(int columnIndex) {
+                return row.get(columnIndex);
+            }
+
+            @Override
+            public void close() {
+                Scan.this.close();
+            }
+        };
+    }
+
+    abstract Iterator<List<@Nullable Object>> getRows();
 
     /** Writes at most {@code capacity} rows and returns their count, which is 0 only at the end. */
     abstract int writeRows(List<VectorWriter> writers, int capacity);
@@ -31,7 +67,11 @@ public abstract class Scan {
 
         RowScan(Stream<List<@Nullable Object>> stream) {
             this.stream = stream;
-            this.rows = stream.iterator();
+            this.rows = stream.iterator(); }
+
+        @Override
+        Iterator<List<@Nullable Object>> getRows() {
+            return rows;
         }
 
         @Override
@@ -53,22 +93,37 @@ public abstract class Scan {
     }
 
     private static final class BatchScan extends Scan {
-        private final RowCursor batches;
-        private @Nullable RowBatch batch = new RowBatch(List.of(), 0);
+        private final Stream<RowBatch> stream;
+        private final Iterator<RowBatch> batches;
+        private RowBatch batch = new RowBatch(List.of(), 0);
         private int nextRow;
 
-        BatchScan(RowCursor batches) {
-            this.batches = batches;
+        BatchScan(Stream<RowBatch> stream) {
+            this.stream = stream;
+            this.batches = stream.iterator();
+        }
+
+        @Override
+        Iterator<List<@Nullable Object>> getRows() {
+            return Iterators.concat(Iterators.transform(batches, rows -> IntStream.range(0, rows.getRowCount()).mapToObj(index -> getRow(rows, index)).iterator()));
+        }
+
+        private static List<@Nullable Object> getRow(RowBatch rows, int rowIndex) {
+            List<@Nullable Object> row = new ArrayList<>(rows.getColumnCount());
+            for (int column = 0; column < rows.getColumnCount(); column++) {
+                row.add(ColumnTypes.getValue(rows.getColumn(column), rowIndex));
+            }
+            return row;
         }
 
         @Override
         int writeRows(List<VectorWriter> writers, int capacity) {
-            if (batch != null && nextRow == batch.getRowCount()) {
-                batch = batches.readBatch();
+            if (nextRow == batch.getRowCount()) {
+                if (!batches.hasNext()) {
+                    return 0;
+                }
+                batch = batches.next();
                 nextRow = 0;
-            }
-            if (batch == null) {
-                return 0;
             }
             int rowCount = Math.min(capacity, batch.getRowCount() - nextRow);
             for (int column = 0; column < writers.size(); column++) {
@@ -80,7 +135,7 @@ public abstract class Scan {
 
         @Override
         void close() {
-            batches.close();
+            stream.close();
         }
     }
 }

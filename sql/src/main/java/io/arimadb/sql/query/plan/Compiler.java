@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Multimaps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -16,6 +17,7 @@ import io.arimadb.sql.query.syntax.TypeNames;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,8 +80,36 @@ final class Compiler {
                     parameter,
                     inferred.getOrDefault(ExpressionRewriter.PARAMETER_PREFIX + getNumber(parameter), PgType.TEXT)));
         }
+        try {
+            return CompiledSelect.findProjection(query, sources).orElseGet(() -> describeQuery(query));
+        } catch (ArimadbException e) {
+            if (!e.getMessage().contains("//(INTERVAL")) {
+                throw e;
+            }
+            resolveIntervalDivisions(query);
+            return describeQuery(query);
+        }
+    }
+
+    private CompiledSelect describeQuery(Node query) {
         String sql = formatQuery(query);
-        return new CompiledSelect(sql, database.describeQuery(sql, this::describeSource));
+        return new CompiledSelect(database.describeQuery(sql, this::describeSource), execution -> execution.executeSql(sql));
+    }
+
+    /**
+     * DuckDB's truncating operator {@code //} has PostgreSQL's semantics, but only its {@code /} accepts intervals. The
+     * tree has no types, so this keeps {@code //} wherever the query binds with it.
+     */
+    private void resolveIntervalDivisions(Node query) {
+        List<Node> divisions = query.findAll(node -> node.isCallOf("//"));
+        divisions.forEach(division -> Nodes.renameFunction(division.setField("is_operator", false), "/"));
+        // Equal expressions change together, since a GROUP BY expression must match its uses.
+        for (Collection<Node> group : Multimaps.index(divisions, division -> division.getArguments().toString().replaceAll("\"query_location\\w*\":\\d+", "")).asMap().values()) {
+            group.forEach(division -> Nodes.renameFunction(division, "//"));
+            if (tryCompile(() -> describeQuery(query)).isEmpty()) {
+                group.forEach(division -> Nodes.renameFunction(division, "/"));
+            }
+        }
     }
 
     /**
@@ -101,7 +131,7 @@ final class Compiler {
         CompiledSelect select =
                 compileSelect(Nodes.createSelect(expression, readsCommonTable ? commonTables : List.of()));
         return execution -> {
-            try (RowCursor cursor = execution.executeSelect(select)) {
+            try (RowCursor cursor = select.executor().apply(execution)) {
                 Value value = new Value(select.columns().getFirst().type(), cursor.next() ? cursor.getValue(0) : null);
                 if (cursor.next()) {
                     throw new ArimadbException(

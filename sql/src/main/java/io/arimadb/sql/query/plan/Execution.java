@@ -1,7 +1,6 @@
 package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
-
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -54,11 +53,10 @@ final class Execution {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
     }
 
-    RowCursor executeSelect(CompiledSelect select) {
-        return database.executeQuery(select.sql(), this::formatParameter, this::getScanSource, getTimeZone());
+    RowCursor executeSql(String sql) { return database.executeQuery(sql, this::formatParameter, this::getScanSource, getTimeZone());
     }
 
-    private ScanSource getScanSource(String name) {
+    ScanSource getScanSource(String name) {
         return sources.containsKey(name)
                 ? requireNonNull(openSources.get(name))
                 : PgCatalog.getBaseView(name).toScanSource(scope, Map.of());

@@ -32,7 +32,7 @@ public final class QueryPlan {
                 .map(probe -> Streams.zip(compiled.columns().stream(), probe.columns().stream(), QueryPlan::correctType)
                         .toList())
                 .orElse(compiled.columns());
-        select = new CompiledSelect(compiled.sql(), columns);
+        select = new CompiledSelect(columns, compiled.executor());
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();
     }
@@ -77,7 +77,7 @@ public final class QueryPlan {
                 .toList();
         Execution execution = new Execution(database, scope, sources, values);
         execution.openSources();
-        return execution.executeSelect(select);
+        return select.executor().apply(execution);
     }
 
     private Stream<TableSource> getTableSources() {

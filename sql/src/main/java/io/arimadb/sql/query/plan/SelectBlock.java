@@ -24,7 +24,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
         return !select.getNode("from_table").hasType("JOIN");
     }
 
-    boolean isGrouped() {
+    static boolean isGrouped(Node select) {
         return select.hasValue("group_sets")
                 || select.hasValue("having")
                 || !select.getText("aggregate_handling").equals("STANDARD_HANDLING");

@@ -76,7 +76,7 @@ final class TablePushdown {
                 || node.hasType("COMPARE_IN")
                 || PgCatalog.readsCatalog(node.getFunctionName());
         return block.isSingleTable()
-                && !block.isGrouped()
+                && !SelectBlock.isGrouped(select)
                 && select.getChildren("cte_map").stream().noneMatch(clause -> clause.containsMatch(changesRows));
     }
 
@@ -147,7 +147,7 @@ final class TablePushdown {
                         node -> node.hasClass("COLUMN_REF") || node.hasClass("STAR") || node.isQuery())
                 .size();
         if (!block.isUnfiltered()
-                || block.isGrouped()
+                || SelectBlock.isGrouped(select)
                 || aggregates.size() != calls.size()
                 || referenceCount != argumentCount
                 || !select.getNodes("modifiers").stream().allMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"))) {

@@ -24,7 +24,7 @@ public final class BuiltInFunctions {
             age isfinite make_date make_time make_timestamp make_timestamptz timezone to_days to_hours to_minutes
             to_months to_seconds to_years array_append array_cat array_position array_prepend array_to_string
             generate_subscripts list_value row unnest gen_random_uuid
-            + - * // % ^ || & | ~ << >> @ @> <@ && ^@ ~~ !~~ ~~* !~~*""");
+            + - * / // % ^ || & | ~ << >> @ @> <@ && ^@ ~~ !~~ ~~* !~~*""");
 
     private static final ImmutableSet<String> MACROS =
             splitNames("array_to_string generate_subscripts nullif split_part");
