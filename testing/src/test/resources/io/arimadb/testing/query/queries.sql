@@ -10,7 +10,7 @@ SELECT 'NaN'::float8, 'Infinity'::float8, '-Infinity'::float8, 'NaN'::float8 > 1
 SELECT 't'::boolean, 'no'::boolean, NULL::int IS NULL, 1 IS DISTINCT FROM NULL, NULL AND false, 1 IN (2, NULL), 1 NOT IN (2, 3);
 SELECT CASE WHEN 1 > 2 THEN 'a' ELSE 'b' END, CASE 1 WHEN 1 THEN 2 END, coalesce(NULL, 2), nullif(1, 1), greatest(1, NULL, 3), least(1, 2);
 SELECT abs(-2), sqrt(2::float8), ln(2::float8), log(100::float8), exp(1::float8), power(2, 3), mod(7, 3), floor(-1.5), ceil(1.5), pi();
-SELECT trunc(1.99), trunc(1.987, 2), div(7, 2), width_bucket(5.35, 0, 10, 5), 5 & 3, 5 | 3, 1 << 4;
+SELECT 123456789.123::numeric(20, 3) * 123456789.123, trunc(1.99), trunc(1.987, 2), div(7, 2), width_bucket(5.35, 0, 10, 5), 5 & 3, 5 | 3, 1 << 4;
 SELECT 'a' || 'b', 'a' || 1, 'a' || NULL, concat('a', NULL, 1), length('émile'), upper('a'), left('abc', -1), strpos('abc', 'c');
 SELECT substring('abcdef' FROM 2 FOR 3), substr('abcdef', 0, 3), substr('abcdef', -2), position('c' IN 'abc'), trim('  a '), lpad('7', 3, '0');
 SELECT split_part('a,b', ',', 2), replace('aba', 'a', 'c'), repeat('ab', 2), regexp_replace('a1b2', '\d', 'x', 'g'), md5('a'), quote_ident('A b');
