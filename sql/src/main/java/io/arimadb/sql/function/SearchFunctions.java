@@ -67,14 +67,12 @@ final class SearchFunctions {
             return scope.getFits()
                     .waitForSearch(searchId, fits -> notices.reportProgress(describeProgress(searchId, fits)));
         } catch (ArimadbException e) {
-            if (e.getCode() != ErrorCode.QUERY_CANCELED && !e.isRetryable()) {
-                throw e;
+            if (e.getCode() == ErrorCode.QUERY_CANCELED || e.isRetryable()) {
+                scope.getContext()
+                        .sendNotice("search %1$d continues; see arima_wait(%1$d) and arima_cancel(%1$d)"
+                                .formatted(searchId));
             }
-            throw new ArimadbException(
-                    e.getCode(),
-                    "%1$s; search %2$d continues, see arima_wait(%2$d) and arima_cancel(%2$d)"
-                            .formatted(e.getMessage(), searchId),
-                    e);
+            throw e;
         }
     }
 

@@ -3,6 +3,7 @@ package io.arimadb.testing.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
+
 import io.arimadb.testing.ProcessCluster;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -17,7 +18,9 @@ class WaitingSearchTest {
 
     @Test
     void sendsProgressNoticesAndOutlivesACancelledWait() throws Exception {
-        try (ProcessCluster cluster = ProcessCluster.start(1, 1); Connection connection = cluster.connect(); var statement = connection.createStatement()) {
+        try (ProcessCluster cluster = ProcessCluster.start(1, 1);
+                Connection connection = cluster.connect();
+                var statement = connection.createStatement()) {
             statement.execute("SELECT arima_generate('t', 1000, ar => '{0.5}')");
             cluster.getWorkers().getFirst().pause();
             CompletableFuture<SQLException> failure = CompletableFuture.supplyAsync(() -> catchThrowableOfType(
@@ -27,10 +30,15 @@ class WaitingSearchTest {
             assertThat(statement.getWarnings().getMessage()).contains("0 of 1 fits finished");
             statement.cancel();
             assertThat(failure.get().getSQLState()).isEqualTo("57014");
-            assertThat(failure.get().getMessage()).contains("continues, see arima_wait(");
+            SQLException lastNotice = statement.getWarnings();
+            while (lastNotice.getNextException() != null) {
+                lastNotice = lastNotice.getNextException();
+            }
+            assertThat(lastNotice.getMessage()).contains("continues; see arima_wait(");
 
             cluster.getWorkers().getFirst().resume();
-            ResultSet fits = statement.executeQuery("SELECT status FROM arima_wait((SELECT search_id FROM arima_fits))");
+            ResultSet fits =
+                    statement.executeQuery("SELECT status FROM arima_wait((SELECT search_id FROM arima_fits))");
             assertThat(fits.next()).isTrue();
             assertThat(fits.getString(1)).isEqualTo("complete");
         }

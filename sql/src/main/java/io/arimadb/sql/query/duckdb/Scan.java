@@ -23,7 +23,10 @@ public abstract class Scan {
     }
 
     public static Scan ofBatches(io.arimadb.coordinator.table.RowCursor cursor) {
-        return new BatchScan(Stream.generate(() -> Optional.ofNullable(cursor.readBatch())).takeWhile(Optional::isPresent).map(Optional::get).onClose(cursor::close));
+        return new BatchScan(Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::get)
+                .onClose(cursor::close));
     }
 
     /** Returns a cursor that reads this scan without DuckDB. */
@@ -67,7 +70,8 @@ public abstract class Scan {
 
         RowScan(Stream<List<@Nullable Object>> stream) {
             this.stream = stream;
-            this.rows = stream.iterator(); }
+            this.rows = stream.iterator();
+        }
 
         @Override
         Iterator<List<@Nullable Object>> getRows() {
@@ -105,7 +109,11 @@ public abstract class Scan {
 
         @Override
         Iterator<List<@Nullable Object>> getRows() {
-            return Iterators.concat(Iterators.transform(batches, rows -> IntStream.range(0, rows.getRowCount()).mapToObj(index -> getRow(rows, index)).iterator()));
+            return Iterators.concat(Iterators.transform(
+                    batches,
+                    rows -> IntStream.range(0, rows.getRowCount())
+                            .mapToObj(index -> getRow(rows, index))
+                            .iterator()));
         }
 
         private static List<@Nullable Object> getRow(RowBatch rows, int rowIndex) {

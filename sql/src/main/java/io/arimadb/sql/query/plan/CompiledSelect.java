@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.ScanSource;
@@ -20,15 +21,24 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
      */
     static Optional<CompiledSelect> findProjection(Node query, Map<String, Source> sources) {
         Node table = query.findNode("from_table").orElse(null);
-        if (table == null || table.hasValue("column_name_alias") || query.getNode("cte_map").hasValue("map")
-                || table.findNode("function").filter(call -> call.isCallOf(ScanSource.FUNCTION_NAME)).isEmpty()
-                || !query.getChildren("cte_map", "select_list", "from_table").isEmpty() || SelectBlock.isGrouped(query)) {
+        if (table == null
+                || table.hasValue("column_name_alias")
+                || query.getNode("cte_map").hasValue("map")
+                || table.findNode("function")
+                        .filter(call -> call.isCallOf(ScanSource.FUNCTION_NAME))
+                        .isEmpty()
+                || !query.getChildren("cte_map", "select_list", "from_table").isEmpty()
+                || SelectBlock.isGrouped(query)) {
             return Optional.empty();
         }
-        String sourceName = table.getNode("function").getArguments().getFirst().findLiteral("STRING").orElseThrow();
+        String sourceName = table.getNode("function")
+                .getArguments()
+                .getFirst()
+                .findLiteral("STRING")
+                .orElseThrow();
         Source source = requireNonNull(sources.get(sourceName));
         List<ResultColumn> sourceColumns = source.getColumns();
-List<ResultColumn> columns = new ArrayList<>();
+        List<ResultColumn> columns = new ArrayList<>();
         List<Integer> columnIndexes = new ArrayList<>();
         for (Node expression : query.getNodes("select_list")) {
             List<Integer> matches = findColumnIndexes(expression, sourceColumns);
@@ -37,18 +47,32 @@ List<ResultColumn> columns = new ArrayList<>();
             }
             for (int index : matches) {
                 ResultColumn column = sourceColumns.get(index);
-                columns.add(expression.hasClass("STAR") ? column : new ResultColumn(expression.getText("alias"), column.type()));
+                columns.add(
+                        expression.hasClass("STAR")
+                                ? column
+                                : new ResultColumn(expression.getText("alias"), column.type()));
                 columnIndexes.add(index);
             }
         }
-        return Optional.of(new CompiledSelect(List.copyOf(columns), execution -> execution.getScanSource(sourceName).opener().apply(columnIndexes).toCursor()));
+        return Optional.of(new CompiledSelect(
+                List.copyOf(columns),
+                execution -> execution
+                        .getScanSource(sourceName)
+                        .opener()
+                        .apply(columnIndexes)
+                        .toCursor()));
     }
 
     private static List<Integer> findColumnIndexes(Node expression, List<ResultColumn> columns) {
-        boolean isPlainStar = expression.hasClass("STAR") && expression.getChildren().isEmpty()
-                && !expression.hasValue("relation_name") && !expression.hasValue("exclude_list");
+        boolean isPlainStar = expression.hasClass("STAR")
+                && expression.getChildren().isEmpty()
+                && !expression.hasValue("relation_name")
+                && !expression.hasValue("exclude_list");
         return IntStream.range(0, columns.size())
-                .filter(index -> isPlainStar || expression.getTexts("column_names").equals(List.of(columns.get(index).name())))
+                .filter(index -> isPlainStar
+                        || expression
+                                .getTexts("column_names")
+                                .equals(List.of(columns.get(index).name())))
                 .boxed()
                 .toList();
     }

@@ -93,7 +93,8 @@ final class Compiler {
 
     private CompiledSelect describeQuery(Node query) {
         String sql = formatQuery(query);
-        return new CompiledSelect(database.describeQuery(sql, this::describeSource), execution -> execution.executeSql(sql));
+        return new CompiledSelect(
+                database.describeQuery(sql, this::describeSource), execution -> execution.executeSql(sql));
     }
 
     /**
@@ -104,7 +105,11 @@ final class Compiler {
         List<Node> divisions = query.findAll(node -> node.isCallOf("//"));
         divisions.forEach(division -> Nodes.renameFunction(division.setField("is_operator", false), "/"));
         // Equal expressions change together, since a GROUP BY expression must match its uses.
-        for (Collection<Node> group : Multimaps.index(divisions, division -> division.getArguments().toString().replaceAll("\"query_location\\w*\":\\d+", "")).asMap().values()) {
+        for (Collection<Node> group : Multimaps.index(
+                        divisions,
+                        division -> division.getArguments().toString().replaceAll("\"query_location\\w*\":\\d+", ""))
+                .asMap()
+                .values()) {
             group.forEach(division -> Nodes.renameFunction(division, "//"));
             if (tryCompile(() -> describeQuery(query)).isEmpty()) {
                 group.forEach(division -> Nodes.renameFunction(division, "/"));

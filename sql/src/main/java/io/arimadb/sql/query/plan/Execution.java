@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -53,7 +54,8 @@ final class Execution {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
     }
 
-    RowCursor executeSql(String sql) { return database.executeQuery(sql, this::formatParameter, this::getScanSource, getTimeZone());
+    RowCursor executeSql(String sql) {
+        return database.executeQuery(sql, this::formatParameter, this::getScanSource, getTimeZone());
     }
 
     ScanSource getScanSource(String name) {

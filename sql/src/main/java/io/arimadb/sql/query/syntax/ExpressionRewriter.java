@@ -126,6 +126,9 @@ public final class ExpressionRewriter {
         } else if (isSystemSchema && (PgCatalog.hasFunction(name) || BuiltInFunctions.isCompatible(name))) {
             Nodes.renameFunction(call, PgCatalog.hasFunction(name) ? PgCatalog.PREFIX + name : name);
             correctSemantics(call, name, call.getArguments());
+        } else if (isSystemSchema && name.equals("json_build_object")) {
+            // SQLAlchemy's reflection calls this.
+            call.replaceWith(createCast(Nodes.createCall("json_object", call.getArguments()), PgType.TEXT));
         } else if (name.equals("regexp_full_match")) {
             throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "SIMILAR TO is not supported; use LIKE or ~");
         } else {
