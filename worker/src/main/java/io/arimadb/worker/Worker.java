@@ -1,6 +1,8 @@
 package io.arimadb.worker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.model.kernel.KernelWarmUp;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
@@ -15,11 +17,14 @@ import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** One worker process: a machine's segments, with their blocks and chunks, behind one RPC port. */
 public final class Worker implements AutoCloseable {
+    private static final long WARM_UP_BLOCK_BYTES = 16 << 20;
+
     private final FairExecutor executor =
             new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
     private final BlockStore blockStore;
@@ -29,6 +34,7 @@ public final class Worker implements AutoCloseable {
     private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
+    private final Thread warmUpThread;
 
     private Worker(WorkerConfig config) {
         int segmentCount = config.segmentCount();
@@ -62,6 +68,7 @@ public final class Worker implements AutoCloseable {
                 config.tls(),
                 WorkerIdCheck.interceptServices(membership::getWorkerId, services));
         membership.joinCluster(config.coordinators());
+        warmUpThread = Thread.ofPlatform().name("warm-up").daemon().start(this::warmUp);
     }
 
     /** Starts serving, and joins the cluster in the background. */
@@ -80,6 +87,8 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
+        warmUpThread.interrupt();
+        Uninterruptibles.joinUninterruptibly(warmUpThread);
         membership.close();
         server.close();
         channels.close();
@@ -87,6 +96,22 @@ public final class Worker implements AutoCloseable {
         chunkStore.close();
         scrubber.close();
         blockStore.close();
+    }
+
+    /** Prepares code and memory for long series, once this worker stores enough rows to expect them. */
+    private void warmUp() {
+        try {
+            while (getSegmentUsage().stream()
+                            .mapToLong(SegmentUsage::getDiskUsedBytes)
+                            .sum()
+                    < WARM_UP_BLOCK_BYTES) {
+                Thread.sleep(Duration.ofMillis(250));
+            }
+            KernelWarmUp.startInBackground();
+            chunkStore.maintainMemoryReserve();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private List<SegmentUsage> getSegmentUsage() {

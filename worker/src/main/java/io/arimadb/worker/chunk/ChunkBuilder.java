@@ -10,7 +10,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.TaskGroup;
-import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockSource;
@@ -149,8 +148,7 @@ final class ChunkBuilder {
                 pairs.size(),
                 chunk.getStoredRowCount());
         scratch.sorter().sort(pairs);
-        Readings readings = removeNulls(pairs);
-        store.addChunk(id, ChunkContents.fromReadings(readings, readings.describe(OnDuplicate.ERROR)), false);
+        store.addChunk(id, removeNulls(pairs));
         return byteCount;
     }
 

@@ -11,28 +11,28 @@ import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.LongCodec;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed keys. */
 final class ChunkContents implements AutoCloseable {
-    private static final int CACHE_LINE_BYTES = 64;
+
     /** Keys are packed in pages, so that one gap widens only its own page. */
     private static final int KEYS_PER_PAGE = 4096;
 
-    private final Arena arena = Arena.ofShared();
+    private final MemoryPool.Allocation allocation;
     private final MemorySegment memory;
     private final ChunkValues values;
     private final ChunkDescription description;
 
-    private ChunkContents(long byteSize, int rowCount, ChunkDescription description) {
-        this.memory = arena.allocate(byteSize, CACHE_LINE_BYTES);
+    private ChunkContents(MemoryPool pool, long byteSize, int rowCount, ChunkDescription description) {
+        this.allocation = pool.allocate(byteSize);
+        this.memory = allocation.memory();
         this.values = ChunkValues.wrap(memory.asSlice(0, ChunkValues.getByteSize(rowCount)), rowCount);
         this.description = description;
     }
 
-    static ChunkContents fromReadings(Readings readings, ReadingStatistics statistics) {
+    static ChunkContents fromReadings(MemoryPool pool, Readings readings, ReadingStatistics statistics) {
         int rowCount = readings.count();
         ByteWriter packedKeys = new ByteWriter();
         LongCodec codec = new LongCodec();
@@ -41,16 +41,16 @@ final class ChunkContents implements AutoCloseable {
         }
         long keyOffset = ChunkValues.getByteSize(rowCount);
         ChunkContents contents = new ChunkContents(
-                keyOffset + packedKeys.size(), rowCount, ChunkMessages.toMessage(statistics, Gaps.NONE));
+                pool, keyOffset + packedKeys.size(), rowCount, ChunkMessages.toMessage(statistics, Gaps.NONE));
         ChunkValues.write(readings.values(), rowCount, contents.values.getSegment());
         MemorySegment.copy(
                 packedKeys.getBytes(), 0, contents.memory, ValueLayout.JAVA_BYTE, keyOffset, packedKeys.size());
         return contents;
     }
 
-    static ChunkContents fromImage(ChunkImage image) {
+    static ChunkContents fromImage(MemoryPool pool, ChunkImage image) {
         ChunkContents contents =
-                new ChunkContents(image.getContents().size(), image.getRowCount(), image.getDescription());
+                new ChunkContents(pool, image.getContents().size(), image.getRowCount(), image.getDescription());
         image.getContents().copyTo(contents.memory.asByteBuffer());
         return contents;
     }
@@ -89,6 +89,6 @@ final class ChunkContents implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
+        allocation.release().run();
     }
 }

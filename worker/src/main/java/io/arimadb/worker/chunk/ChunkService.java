@@ -82,7 +82,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                 ChunkImage image = peers.call(request.getSourceWorkerId(), stub -> stub.exportChunk(id));
                 response.addCopied(image.hasDescription()
                         && executor.call(BACKGROUND_QUEUE, () -> {
-                            store.addChunk(id, ChunkContents.fromImage(image), true);
+                            store.addCopy(id, image);
                             return true;
                         }));
             }

@@ -4,9 +4,11 @@ import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.RowSelection;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,12 +30,18 @@ import java.util.function.Predicate;
  * are then discarded. Thread-safe; callers must not be interrupted, since it reads and writes files.
  */
 public final class ChunkStore implements AutoCloseable {
+    private static final Duration IDLE_DELAY = Duration.ofSeconds(1);
+
     private final List<ChunkSegment> segments;
     private final Map<ChunkView, StoredChunk> chunks = new ConcurrentHashMap<>();
+    private final MemoryPool pool;
+    private volatile long lastUseNanos = System.nanoTime();
     private final Future<?> diskBudgetTimer;
 
     public ChunkStore(List<ChunkSegment> segments) {
         this.segments = List.copyOf(segments);
+        this.pool = new MemoryPool(
+                segments.stream().mapToLong(ChunkSegment::getMemoryBudgetBytes).sum());
         // Gives disk space back as blocks grow.
         diskBudgetTimer = ForkJoinPool.commonPool()
                 .scheduleWithFixedDelay(
@@ -44,9 +52,22 @@ public final class ChunkStore implements AutoCloseable {
         return ChunkView.newBuilder().setId(id).build();
     }
 
-    /** Takes ownership of {@code contents}. */
-    void addChunk(ChunkId id, ChunkContents contents, boolean copied) {
-        enforceMemoryBudget(insertChunk(toWholeView(id), contents, copied));
+    void addChunk(ChunkId id, Readings readings) {
+        ChunkContents contents = ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR));
+        enforceMemoryBudget(insertChunk(toWholeView(id), contents, false));
+    }
+
+    void addCopy(ChunkId id, ChunkImage image) {
+        enforceMemoryBudget(insertChunk(toWholeView(id), ChunkContents.fromImage(pool, image), true));
+    }
+
+    /** Keeps the memory pool's reserve full whenever no chunk is in use, until the thread is interrupted. */
+    public void maintainMemoryReserve() throws InterruptedException {
+        while (true) {
+            if (System.nanoTime() - lastUseNanos < IDLE_DELAY.toNanos() || !pool.growReserve()) {
+                Thread.sleep(IDLE_DELAY);
+            }
+        }
     }
 
     boolean containsChunk(ChunkId id) {
@@ -70,7 +91,7 @@ public final class ChunkStore implements AutoCloseable {
         if (chunk == null) {
             return Optional.empty();
         }
-        Optional<T> result = chunk.read(reader);
+        Optional<T> result = chunk.read(pool, reader);
         enforceMemoryBudget(chunk);
         return result;
     }
@@ -99,6 +120,7 @@ public final class ChunkStore implements AutoCloseable {
     public void close() {
         diskBudgetTimer.cancel(false);
         dropViews(_ -> true);
+        pool.close();
     }
 
     private void dropViews(Predicate<ChunkView> filter) {
@@ -120,7 +142,7 @@ public final class ChunkStore implements AutoCloseable {
         });
     }
 
-    private static ChunkContents deriveView(ChunkContents whole, RowSelection options) {
+    private ChunkContents deriveView(ChunkContents whole, RowSelection options) {
         Readings.Selection selection = whole.toReadings()
                 .select(
                         options.getRange().getFirstKey(),
@@ -132,11 +154,12 @@ public final class ChunkStore implements AutoCloseable {
                     options.getInterpolationStep(),
                     options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null);
         }
-        return ChunkContents.fromReadings(readings, selection.statistics());
+        return ChunkContents.fromReadings(pool, readings, selection.statistics());
     }
 
     /** Spares {@code newest} if a fit needs it, so that work advances under any budget. */
     private void enforceMemoryBudget(StoredChunk newest) {
+        lastUseNanos = System.nanoTime();
         ChunkSegment segment = newest.getSegment();
         releaseOldestChunks(
                 segment,

@@ -35,8 +35,8 @@ final class StoredChunk {
     }
 
     /** Applies {@code reader} to the contents, loading them if necessary. Returns empty if the chunk is lost. */
-    <T> Optional<T> read(Function<ChunkContents, T> reader) {
-        ChunkContents pinned = pin();
+    <T> Optional<T> read(MemoryPool pool, Function<ChunkContents, T> reader) {
+        ChunkContents pinned = pin(pool);
         try {
             return Optional.ofNullable(pinned).map(reader);
         } finally {
@@ -111,11 +111,11 @@ final class StoredChunk {
         return segment;
     }
 
-    private synchronized @Nullable ChunkContents pin() {
+    private synchronized @Nullable ChunkContents pin(MemoryPool pool) {
         SpillFile file = spillFile;
         if (contents == null && file != null) {
             try {
-                contents = ChunkContents.fromImage(file.read());
+                contents = ChunkContents.fromImage(pool, file.read());
                 segment.addMemoryUse(byteSize);
             } catch (IOException e) {
                 LOGGER.warn("Discarding a chunk that cannot be read from disk: {}", e.toString());
