@@ -6,6 +6,7 @@ import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.coordinator.fit.CatalogFitService;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.layout.SeriesProvider;
+import io.arimadb.coordinator.maintenance.Maintenance;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
@@ -29,6 +30,7 @@ public final class Coordinator implements AutoCloseable {
     private final RaftCatalog catalog;
     private final HeartbeatMembership membership;
     private final ReplicatedTables tables;
+    private final Maintenance maintenance;
     private final CatalogFitService fits;
 
     private Coordinator(CoordinatorConfig config) {
@@ -45,6 +47,8 @@ public final class Coordinator implements AutoCloseable {
             BlockPlacement placement = new BlockPlacement(catalog, membership, blockClient.health());
             tables = new ReplicatedTables(catalog, blockClient, placement);
             closeActions.push(tables::close);
+            maintenance = new Maintenance(catalog, membership, workerDirectory, placement, catalog::getCoordinators);
+            catalog.addLeaderService(maintenance);
             fits = new CatalogFitService(
                     catalog,
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
@@ -83,6 +87,10 @@ public final class Coordinator implements AutoCloseable {
 
     public TableService getTables() {
         return tables;
+    }
+
+    public Maintenance getMaintenance() {
+        return maintenance;
     }
 
     public FitService getFits() {

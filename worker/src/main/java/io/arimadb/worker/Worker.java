@@ -61,7 +61,8 @@ public final class Worker implements AutoCloseable {
                 this::getSegmentUsage,
                 blocks::getLostBlockCount);
         List<BindableService> services = List.of(
-                new BlockService(blocks, peers, executor), new ChunkService(chunkStore, blocks, peers, executor));
+                new BlockService(blocks, membership.getDiskId(), peers, executor),
+                new ChunkService(chunkStore, blocks, peers, executor));
         server = RpcServer.start(
                 config.bindAddress().host(),
                 config.bindAddress().port(),

@@ -12,7 +12,7 @@ public interface Membership {
     Optional<WorkerStatus> getStatus(int workerId);
 
     /**
-     * Starts moving a worker's replicas to other workers. The worker is removed once it holds none and has stopped.
+     * Starts moving a worker's replicas to other workers. The worker is removed once it holds none.
      * Fails if fewer than {@code replication_factor} workers would remain.
      */
     void decommissionWorker(int workerId);

@@ -77,7 +77,7 @@ public final class CatalogFixture {
                 .build();
     }
 
-    long submitSearch(String owner, String tableName) {
+    public long submitSearch(String owner, String tableName) {
         return catalog.execute(CatalogCommands.submitSearch(SearchDefinition.newBuilder()
                 .setOwner(owner)
                 .setTableName(tableName)

@@ -18,10 +18,12 @@ final class BlockReplicator {
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
     private final BlockStore store;
+    private final String diskId;
     private final WorkerDirectory workers;
     private long copyToken = new SecureRandom().nextLong();
 
-    BlockReplicator(BlockStore store, WorkerDirectory workers) {
+    BlockReplicator(BlockStore store, String diskId, WorkerDirectory workers) {
+        this.diskId = diskId;
         this.store = store;
         this.workers = workers;
     }
@@ -51,6 +53,7 @@ final class BlockReplicator {
 
     synchronized BlockIdList listBlocks() {
         return BlockIdList.newBuilder()
+                .setDiskId(diskId)
                 .setCopyToken(copyToken)
                 .addAllIds(store.listBlocks().stream()
                         .map(BlockMessages::toMessage)
@@ -61,7 +64,8 @@ final class BlockReplicator {
     void deleteBlocks(BlockIdList request) {
         for (BlockIdMessage id : request.getIdsList()) {
             synchronized (this) {
-                if (request.hasCopyToken() && request.getCopyToken() != copyToken) {
+                if (!request.getDiskId().equals(diskId)
+                        || (request.hasCopyToken() && request.getCopyToken() != copyToken)) {
                     return;
                 }
                 store.delete(BlockMessages.fromMessage(id));

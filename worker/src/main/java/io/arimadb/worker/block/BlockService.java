@@ -44,11 +44,11 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
 
-    public BlockService(BlockStore store, WorkerDirectory workers, FairExecutor executor) {
+    public BlockService(BlockStore store, String diskId, WorkerDirectory workers, FairExecutor executor) {
         this.store = store;
         this.executor = executor;
         BlockWriter writer = new BlockWriter(workers);
-        replicator = new BlockReplicator(store, workers);
+        replicator = new BlockReplicator(store, diskId, workers);
         compactor = new BlockCompactor(store, replicator, writer, executor);
         generator = new BlockGenerator(writer, executor, Runtime.getRuntime().maxMemory() / GENERATOR_HEAP_DIVISOR);
     }

@@ -95,6 +95,10 @@ public final class WorkerMembership implements AutoCloseable {
         return identityFile.getIdentity().getWorkerId();
     }
 
+    public String getDiskId() {
+        return identityFile.getIdentity().getDiskId();
+    }
+
     @Override
     public void close() {
         context.close();

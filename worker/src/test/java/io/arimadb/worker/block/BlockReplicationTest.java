@@ -94,13 +94,15 @@ class BlockReplicationTest {
     }
 
     @Test
-    void copyInvalidatesEarlierDeleteRequests() {
+    void ignoresDeleteRequestsWithOutdatedTokenOrOtherDisk() {
         writer.write(ROWS, 0, createTarget(ID, List.of(0, 1)));
         var stub = servers.createStub(0);
         BlockIdList outdatedListing = stub.listBlocks(ListBlocksRequest.getDefaultInstance());
         copyToFirstWorker(1);
 
         stub.deleteBlocks(outdatedListing);
+        stub.deleteBlocks(
+                outdatedListing.toBuilder().clearCopyToken().setDiskId("other").build());
         assertThat(stores.getFirst().listBlocks()).containsExactly(ID);
 
         stub.deleteBlocks(stub.listBlocks(ListBlocksRequest.getDefaultInstance()));

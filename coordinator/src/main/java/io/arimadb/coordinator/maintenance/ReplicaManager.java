@@ -1,0 +1,81 @@
+package io.arimadb.coordinator.maintenance;
+
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.OpenTransaction;
+import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One epoch's management of replicas. Its steps must run on one thread, which {@link FileSweeper} relies on. */
+final class ReplicaManager {
+    /** A worker that restarts within this time causes no copying. */
+    static final Duration FAILURE_GRACE_PERIOD = Duration.ofSeconds(60);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
+
+    private final MaintenanceContext context;
+    private final long epoch;
+    private final InventoryTracker tracker;
+    private final BlockReleaser releaser;
+    private final FileSweeper sweeper;
+    private final ReplicaRepairer repairer;
+    private final GracePeriod<Integer> downWorkers;
+    private final GracePeriod<Integer> drainingWorkers;
+    /** For each draining worker, the transactions that were open when it started draining, and may have written to it. */
+    private final Map<Integer, Set<OpenTransaction>> earlierTransactions = new HashMap<>();
+
+    ReplicaManager(MaintenanceContext context, long epoch) {
+        this.context = context;
+        this.epoch = epoch;
+        tracker = new InventoryTracker(context);
+        releaser = new BlockReleaser(context, tracker, epoch);
+        sweeper = new FileSweeper(context, tracker, epoch);
+        repairer = new ReplicaRepairer(context, tracker, epoch);
+        downWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
+        drainingWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
+    }
+
+    /** Returns whether the round changed replicas, so that another one should follow soon. */
+    boolean runRound() {
+        repairer.resolveLastCommit();
+        releaser.releaseBlocks();
+        sweeper.sweepFiles(tracker.refreshInventories());
+        removeDrainedWorkers();
+        return repairer.repairReplicas(downWorkers.updateKeys(listWorkerIds(worker -> !worker.live())));
+    }
+
+    /** The catalog refuses a commit that names a removed worker, so earlier transactions get a grace period to finish. */
+    private void removeDrainedWorkers() {
+        List<Integer> drainingIds = listWorkerIds(WorkerStatus::draining);
+        CatalogState state = context.catalog().getLocalState();
+        Set<Integer> overdueIds = drainingWorkers.updateKeys(drainingIds);
+        earlierTransactions.keySet().retainAll(drainingIds);
+        for (Integer workerId : drainingIds) {
+            Set<OpenTransaction> writers =
+                    earlierTransactions.computeIfAbsent(workerId, _ -> Set.copyOf(state.getOpenTransactions()));
+            boolean awaitsWriters =
+                    !overdueIds.contains(workerId) && !Collections.disjoint(writers, state.getOpenTransactions());
+            if (!awaitsWriters
+                    && state.getAllReplicas().values().stream().noneMatch(replicas -> replicas.contains(workerId))) {
+                context.catalog().executeAsLeader(epoch, CatalogCommands.setWorkerState(workerId, WorkerState.REMOVED));
+                LOGGER.info("Worker {} is decommissioned and can be stopped", workerId);
+            }
+        }
+    }
+
+    private List<Integer> listWorkerIds(Predicate<WorkerStatus> filter) {
+        return context.membership().getWorkers().stream()
+                .filter(filter)
+                .map(WorkerStatus::id)
+                .toList();
+    }
+}

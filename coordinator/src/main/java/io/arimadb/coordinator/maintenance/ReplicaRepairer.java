@@ -1,0 +1,116 @@
+package io.arimadb.coordinator.maintenance;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.ReplicaChange;
+import io.arimadb.coordinator.maintenance.RepairPlanner.BlockCopy;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes repair plans: copies blocks between workers, and records the changed replicas in the catalog. */
+final class ReplicaRepairer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRepairer.class);
+    private static final Duration COPY_TIMEOUT = Duration.ofSeconds(20);
+    /** A target starts no further copy after this time, so that the plan is renewed often. */
+    private static final Duration BATCH_DURATION = Duration.ofSeconds(2);
+    /** Each target receives one block at a time, so this limits the concurrent copies of the cluster. */
+    private static final int MAX_TARGET_COUNT = 32;
+
+    private static final int MAX_CHANGES_PER_RECORD = 10_000;
+
+    private final MaintenanceContext context;
+    private final InventoryTracker tracker;
+    private final long epoch;
+    private final WorkerHealth targetHealth = new WorkerHealth();
+    private OptionalLong unresolvedTransactionId = OptionalLong.empty();
+
+    ReplicaRepairer(MaintenanceContext context, InventoryTracker tracker, long epoch) {
+        this.context = context;
+        this.tracker = tracker;
+        this.epoch = epoch;
+    }
+
+    /** Runs one batch of repairs, and returns whether it changed anything. */
+    boolean repairReplicas(Set<Integer> failedWorkerIds) {
+        RepairPlanner planner = new RepairPlanner(tracker.createView(), failedWorkerIds, targetHealth);
+        List<ReplicaChange> changes = new ArrayList<>(planner.planRemovals());
+        if (changes.isEmpty()) {
+            Map<Integer, List<BlockCopy>> copiesByTarget = planner.planCopies().stream()
+                    .collect(Collectors.groupingBy(BlockCopy::targetWorkerId, LinkedHashMap::new, Collectors.toList()));
+            TaskGroup.mapConcurrently(
+                            copiesByTarget.values().stream()
+                                    .limit(MAX_TARGET_COUNT)
+                                    .toList(),
+                            this::copyBlocks)
+                    .forEach(changes::addAll);
+        }
+        Lists.partition(changes, MAX_CHANGES_PER_RECORD).forEach(this::commitChanges);
+        return !changes.isEmpty();
+    }
+
+    /** Ensures that a commit with an unknown outcome is either in the local state or can no longer take effect. */
+    void resolveLastCommit() {
+        unresolvedTransactionId.ifPresent(
+                id -> context.catalog().executeAsLeader(epoch, CatalogCommands.abortTransaction(id)));
+        unresolvedTransactionId = OptionalLong.empty();
+    }
+
+    private List<ReplicaChange> copyBlocks(List<BlockCopy> copies) {
+        List<ReplicaChange> changes = new ArrayList<>();
+        int targetId = copies.getFirst().targetWorkerId();
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        String lastFailure = "";
+        for (BlockCopy copy : copies) {
+            try {
+                context.createStub(targetId, COPY_TIMEOUT)
+                        .copyBlock(CopyBlockRequest.newBuilder()
+                                .setId(BlockMessages.toMessage(copy.blockId()))
+                                .addAllSourceWorkerIds(copy.sourceWorkerIds())
+                                .build());
+                changes.add(new ReplicaChange(copy.blockId(), List.of(targetId), List.of()));
+            } catch (RuntimeException e) {
+                lastFailure = RpcCalls.toException(e).getMessage();
+            }
+            if (stopwatch.elapsed().compareTo(BATCH_DURATION) > 0
+                    || Thread.currentThread().isInterrupted()) {
+                break;
+            }
+        }
+        if (changes.isEmpty()) {
+            LOGGER.warn("Cannot copy blocks to worker {}: {}", targetId, lastFailure);
+            targetHealth.recordFailure(targetId);
+        } else {
+            LOGGER.info("Copied {} of {} blocks to worker {}", changes.size(), copies.size(), targetId);
+            targetHealth.recordSuccess(targetId);
+        }
+        Metrics.counter("arimadb.blocks.copied").increment(changes.size());
+        return changes;
+    }
+
+    private void commitChanges(List<ReplicaChange> changes) {
+        for (ReplicaChange change : changes) {
+            tracker.requestListings(change.addedWorkerIds());
+            tracker.requestListings(change.removedWorkerIds());
+        }
+        context.runTransaction(epoch, transactionId -> {
+            unresolvedTransactionId = OptionalLong.of(transactionId);
+            return CatalogCommands.changeReplicas(transactionId, changes);
+        });
+        unresolvedTransactionId = OptionalLong.empty();
+    }
+}

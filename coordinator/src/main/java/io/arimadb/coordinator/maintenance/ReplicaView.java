@@ -1,0 +1,94 @@
+package io.arimadb.coordinator.maintenance;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.storage.BlockId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The catalog's replicas, combined with the workers' liveness and inventories at one moment. */
+final class ReplicaView {
+    private final CatalogState state;
+    private final NavigableMap<Integer, WorkerStatus> workers = new TreeMap<>();
+    /** Only the current inventories of live workers. */
+    private final Map<Integer, Inventory> inventories = new HashMap<>();
+
+    private final Set<Integer> drainingIds = new HashSet<>();
+    private final ListMultimap<BlockId, Integer> unrecordedCopies = ArrayListMultimap.create();
+
+    ReplicaView(CatalogState state, List<WorkerStatus> statuses, Map<Integer, Inventory> latestInventories) {
+        this.state = state;
+        for (WorkerStatus worker : statuses) {
+            workers.put(worker.id(), worker);
+            if (worker.draining()) {
+                drainingIds.add(worker.id());
+            }
+            Inventory inventory = latestInventories.get(worker.id());
+            if (worker.live() && inventory != null && inventory.isCurrent(worker)) {
+                inventories.put(worker.id(), inventory);
+                inventory.unrecordedIds().forEach(blockId -> unrecordedCopies.put(blockId, worker.id()));
+            }
+        }
+    }
+
+    CatalogState getState() {
+        return state;
+    }
+
+    NavigableMap<Integer, WorkerStatus> getWorkers() {
+        return workers;
+    }
+
+    boolean isDraining(int workerId) {
+        return drainingIds.contains(workerId);
+    }
+
+    boolean hasInventory(int workerId) {
+        return inventories.containsKey(workerId);
+    }
+
+    /** Returns whether a live worker is known to lack its replica of a block. */
+    boolean isMissing(BlockId blockId, int workerId) {
+        Inventory inventory = inventories.get(workerId);
+        return inventory != null && inventory.missingIds().contains(blockId);
+    }
+
+    /** Returns the replicas whose workers are live and known to have the block. */
+    List<Integer> listAvailableReplicas(BlockId blockId) {
+        return state.getReplicas(blockId).stream()
+                .filter(workerId -> hasInventory(workerId) && !isMissing(blockId, workerId))
+                .toList();
+    }
+
+    /** Returns the live workers that have a file of a block that is not recorded as a replica. */
+    List<Integer> listUnrecordedCopies(BlockId blockId) {
+        return unrecordedCopies.get(blockId);
+    }
+
+    boolean isFullyReplicated(BlockId blockId) {
+        return listAvailableReplicas(blockId).size() >= state.getReplicationFactor();
+    }
+
+    TableReplication describeTable(TableSnapshot table) {
+        Set<BlockId> blockIds = table.blocksById().keySet();
+        return new TableReplication(
+                table.name(),
+                blockIds.size(),
+                table.getBlocks().stream().mapToLong(BlockEntry::byteCount).sum(),
+                (int) blockIds.stream()
+                        .filter(blockId -> !isFullyReplicated(blockId))
+                        .count(),
+                (int) blockIds.stream()
+                        .filter(blockId -> listAvailableReplicas(blockId).isEmpty())
+                        .count());
+    }
+}

@@ -1,0 +1,78 @@
+package io.arimadb.coordinator.maintenance;
+
+import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class CompactionTest extends MaintenanceTestBase {
+    @Test
+    void concurrentCompactionPreservesRowsAndBoundsFiles() throws IOException {
+        startCluster(4, 2);
+        List<Long> expectedKeys = new ArrayList<>();
+        CompletableFuture<Void> writes = CompletableFuture.runAsync(() -> writeRandomCorrections(expectedKeys));
+        InProcessCluster.waitUntil(() -> !compactor.runRound() && writes.isDone());
+        writes.join();
+        long version = getTable().version();
+
+        runRoundsUntil(() -> !compactor.runRound() && countFiles(4) == 2 * getTable().getBlocks().size());
+
+        assertThat(getTable().getBlocks()).hasSizeLessThan(20);
+        assertThat(getTable().version()).isEqualTo(version);
+        assertKeys(expectedKeys.stream().sorted().toList());
+    }
+
+    @Test
+    void largeDeleteRewritesBlockButCorrectionDoesNot() throws IOException {
+        startCluster(1, 1);
+        BlockId blockId = insertKeys(1, 200_000);
+        commit(transaction -> {
+            transaction.deleteRange(TABLE, new KeyRange(100, 147));
+            writeKeys(transaction, 100, 147);
+        });
+        assertThat(compactor.runRound()).isFalse();
+
+        commit(transaction -> transaction.deleteRange(TABLE, new KeyRange(3, 199_999)));
+        runRoundsUntil(() -> !compactor.runRound() && !cluster.listBlocks(1).contains(blockId));
+
+        assertThat(getTable().tombstones()).isEmpty();
+        assertKeys(List.of(1L, 2L, 200_000L));
+    }
+
+    @Test
+    void blockWithoutVisibleRowsIsRemoved() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 4);
+        commit(transaction -> transaction.deleteRange(TABLE, new KeyRange(1, 2)));
+        commit(transaction -> transaction.deleteRange(TABLE, new KeyRange(3, 4)));
+
+        assertThat(compactor.runRound()).isTrue();
+        assertThat(getTable().getBlocks()).isEmpty();
+    }
+
+    private void writeRandomCorrections(List<Long> expectedKeys) {
+        Random random = new Random(1);
+        for (int commitCount = 0; commitCount < 200; commitCount++) {
+            long firstKey = random.nextInt(500);
+            KeyRange deleted = new KeyRange(firstKey - random.nextInt(6), firstKey + random.nextInt(3));
+            commit(transaction -> {
+                transaction.deleteRange(TABLE, deleted);
+                writeKeys(transaction, firstKey, firstKey + 9);
+            });
+            expectedKeys.removeIf(deleted::contains);
+            LongStream.rangeClosed(firstKey, firstKey + 9).forEach(expectedKeys::add);
+        }
+    }
+
+    private int countFiles(int workerCount) {
+        return IntStream.rangeClosed(1, workerCount).map(workerId -> cluster.listBlocks(workerId).size()).sum();
+    }
+}

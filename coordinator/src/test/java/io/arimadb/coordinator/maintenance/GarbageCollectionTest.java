@@ -1,0 +1,74 @@
+package io.arimadb.coordinator.maintenance;
+
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.storage.BlockId;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class GarbageCollectionTest extends MaintenanceTestBase {
+    @Test
+    void uncommittedBlockIsDeletedOnlyAfterTheAbort() throws IOException {
+        startCluster(1, 1);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 1, 2);
+            runRounds(4);
+            assertThat(cluster.listBlocks(1)).hasSize(1);
+        }
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void retiredBlockWaitsForPinWithinGracePeriodButNotForLaterPin() throws IOException {
+        startCluster(1, 1);
+        BlockId blockId = insertKeys(1, 2);
+        CatalogCommand pin = CatalogCommands.beginTransaction(List.of(getTable().id()));
+        commit(transaction -> transaction.truncateTable(TABLE));
+        manager.runRound();
+        advanceClock(BlockReleaser.GRACE_PERIOD.minusSeconds(1));
+        manager.runRound();
+        long readerId = cluster.catalog.execute(pin);
+
+        runRounds(4);
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+
+        cluster.catalog.execute(pin);
+        cluster.catalog.execute(CatalogCommands.abortTransaction(readerId));
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void runningSearchKeepsBlocksOfDroppedTable() throws IOException {
+        startCluster(1, 1);
+        BlockId blockId = insertKeys(1, 2);
+        long searchId = new CatalogFixture(cluster.catalog).submitSearch(User.FIRST_ADMINISTRATOR, TABLE);
+        commit(transaction -> transaction.dropTable(TABLE));
+
+        runRounds(4);
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+
+        cluster.catalog.execute(CatalogCommands.cancelSearch(User.FIRST_ADMINISTRATOR, searchId));
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void abortsTransactionOnlyAfterUninterruptedOutageOfItsCoordinator() throws IOException {
+        startCluster(0, 1);
+        cluster.catalog.execute(CatalogCommands.beginTransaction());
+        Iterator<CoordinatorRow.Role> roles = List.of(CoordinatorRow.Role.UNREACHABLE, CoordinatorRow.Role.FOLLOWER, CoordinatorRow.Role.UNREACHABLE, CoordinatorRow.Role.UNREACHABLE).iterator();
+        var orphans = new OrphanedTransactions(context, () -> List.of(new CoordinatorRow(0, cluster.getCoordinatorAddress(), false, roles.next(), 0, 0)), 1);
+        while (roles.hasNext()) {
+            assertThat(cluster.catalog.read().getOpenTransactions()).hasSize(1);
+            orphans.runRound();
+            advanceClock(OrphanedTransactions.GRACE_PERIOD);
+        }
+        assertThat(cluster.catalog.read().getOpenTransactions()).isEmpty();
+    }
+}

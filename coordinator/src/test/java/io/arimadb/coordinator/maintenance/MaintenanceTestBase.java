@@ -1,0 +1,126 @@
+package io.arimadb.coordinator.maintenance;
+
+import com.google.common.base.Ticker;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.arimadb.coordinator.table.InProcessCluster;
+
+/** A cluster with one table, whose maintenance rounds and clock the test controls. */
+abstract class MaintenanceTestBase {
+    static final String TABLE = "load";
+
+    private final AtomicLong clockNanos = new AtomicLong();
+
+    @TempDir
+    Path directory;
+
+    InProcessCluster cluster;
+    MaintenanceContext context;
+    ReplicaManager manager;
+    TableCompactor compactor;
+
+    void startCluster(int workerCount, int replicationFactor) throws IOException {
+        cluster = new InProcessCluster(directory, workerCount, replicationFactor);
+        context = new MaintenanceContext(cluster.catalog, cluster.membership, cluster.client.directory(), new Ticker() {
+            @Override
+            public long read() {
+                return clockNanos.get();
+            }
+        });
+        manager = new ReplicaManager(context, 1);
+        compactor = new TableCompactor(context, cluster.placement, 1);
+        commit(transaction -> transaction.createTable(TABLE, new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0)));
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    void advanceClock(Duration duration) {
+        clockNanos.addAndGet(duration.toNanos());
+    }
+
+    /** Runs rounds, with every grace period expiring between two of them, until {@code condition} holds. */
+    void runRoundsUntil(BooleanSupplier condition) {
+        InProcessCluster.waitUntil(() -> {
+            runRounds(1);
+            return condition.getAsBoolean();
+        });
+    }
+
+    void runRounds(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            manager.runRound();
+            advanceClock(ReplicaManager.FAILURE_GRACE_PERIOD);
+        }
+    }
+
+    void commit(Consumer<Transaction> statements) {
+        try (Transaction transaction = cluster.begin()) {
+            statements.accept(transaction);
+            transaction.commit();
+        }
+    }
+
+    /** Appends one row for each key, and waits until the rows are on the workers. */
+    static void writeKeys(Transaction transaction, long firstKey, long lastKey) {
+        ColumnVector keys = new ColumnVector(ColumnType.BIGINT);
+        LongStream.rangeClosed(firstKey, lastKey).forEach(keys::appendLong);
+        transaction.append(TABLE, new RowBatch(List.of(keys), keys.size()));
+        transaction.openView().close();
+    }
+
+    /** Commits one block and returns its id. */
+    BlockId insertKeys(long firstKey, long lastKey) {
+        commit(transaction -> writeKeys(transaction, firstKey, lastKey));
+        return getTable().blocksById().lastKey();
+    }
+
+    TableSnapshot getTable() {
+        return cluster.catalog.read().getTable(TABLE);
+    }
+
+    List<Integer> getReplicas(BlockId blockId) {
+        return cluster.catalog.read().getReplicas(blockId);
+    }
+
+    void assertKeys(List<Long> expectedKeys) {
+        try (Transaction transaction = cluster.begin(); ReadView view = transaction.openView()) {
+            assertThat(readKeys(view)).isEqualTo(expectedKeys);
+        }
+    }
+
+    static List<Long> readKeys(ReadView view) {
+        List<Long> keys = new ArrayList<>();
+        try (RowCursor cursor = view.scanRows(new ScanRequest(TABLE, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT))) {
+            for (RowBatch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+                Arrays.stream(batch.getColumn(0).getLongs(), 0, batch.getRowCount()).forEach(keys::add);
+            }
+        }
+        return keys;
+    }
+}

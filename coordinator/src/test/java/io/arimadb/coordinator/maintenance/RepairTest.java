@@ -1,0 +1,141 @@
+package io.arimadb.coordinator.maintenance;
+
+import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.arimadb.storage.BlockId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class RepairTest extends MaintenanceTestBase {
+    @Test
+    void restoresReplicasOnEmptyDiskAndReportsHealth() throws IOException {
+        startCluster(2, 2);
+        BlockId blockId = insertKeys(1, 2);
+        Maintenance maintenance = new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of);
+        replaceDisk(1);
+        assertThat(maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount()).isOne();
+
+        runRoundsUntil(() -> maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount() == 0);
+
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+        cluster.stopWorker(2);
+        assertKeys(List.of(1L, 2L));
+        cluster.stopWorker(1);
+        assertThat(maintenance.getReplicationHealth().getFirst().unavailableBlockCount()).isOne();
+    }
+
+    @Test
+    void restoresCorruptReplica() throws IOException {
+        startCluster(2, 2);
+        BlockId blockId = insertKeys(1, 2);
+        runRounds(1);
+        Files.write(cluster.getDataDirectory(1).resolve("segment-0/blocks/" + blockId + ".block"), new byte[99]);
+        assertThatThrownBy(() -> context.createStub(1, InProcessCluster.TIMEOUT).readBlock(BlockMessages.toMessage(blockId))).hasMessageContaining("corrupt");
+
+        runRoundsUntil(() -> cluster.listBlocks(1).contains(blockId));
+
+        cluster.stopWorker(2);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
+    void replacesFailedWorkerAfterGracePeriodAndDeletesItsCopyOnReturn() throws IOException {
+        startCluster(2, 2);
+        BlockId blockId = insertKeys(1, 2);
+        cluster.addWorker();
+        cluster.stopWorker(1);
+        manager.runRound();
+        advanceClock(ReplicaManager.FAILURE_GRACE_PERIOD.minusSeconds(1));
+        manager.runRound();
+        assertThat(getReplicas(blockId)).containsExactlyInAnyOrder(1, 2);
+
+        runRoundsUntil(() -> getReplicas(blockId).equals(List.of(2, 3)));
+        cluster.startWorker(1);
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+
+        cluster.stopWorker(2);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
+    void surplusCopyIsKeptAndUsedWhenTheReplicasAreLost() throws IOException {
+        BlockId blockId = createSurplusCopyOnStoppedFirstWorker();
+        replaceDisk(2);
+        replaceDisk(3);
+        cluster.startWorker(1);
+
+        runRoundsUntil(() -> cluster.listBlocks(2).contains(blockId) && cluster.listBlocks(3).contains(blockId));
+
+        assertKeys(List.of(1L, 2L));
+    }
+
+    /** In both cases another repair has verified the copy, and has not yet recorded it as a replica. */
+    @Test
+    void neitherDelayedSweepNorDeposedLeaderDeletesCopyUnderRepair() throws IOException {
+        BlockId blockId = createSurplusCopyOnStoppedFirstWorker();
+        cluster.startWorker(1);
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+        InventoryTracker tracker = new InventoryTracker(context);
+        FileSweeper sweeper = new FileSweeper(context, tracker, 1);
+
+        Collection<Inventory> listedBeforeCopy = tracker.refreshInventories();
+        context.createStub(1, InProcessCluster.TIMEOUT).copyBlock(CopyBlockRequest.newBuilder().setId(BlockMessages.toMessage(blockId)).build());
+        sweeper.sweepFiles(listedBeforeCopy);
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+
+        cluster.catalog.startNewEpoch();
+        tracker.requestListings(List.of(1));
+        Collection<Inventory> listedAfterCopy = tracker.refreshInventories();
+        assertThatThrownBy(() -> sweeper.sweepFiles(listedAfterCopy)).hasMessageContaining("epoch 1 has ended");
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+
+        new FileSweeper(context, tracker, 2).sweepFiles(listedAfterCopy);
+        InProcessCluster.waitUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void decommissioningWaitsForTheOnlyCopyAndForOpenTransactions() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 1);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 2, 2);
+            cluster.addWorker();
+            cluster.membership.decommissionWorker(1);
+            for (int round = 0; round < 5; round++) {
+                manager.runRound();
+            }
+            transaction.commit();
+        }
+        cluster.stopWorker(1);
+        runRounds(5);
+        assertThat(cluster.membership.getStatus(1)).isPresent();
+
+        cluster.startWorker(1);
+        runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+
+        cluster.stopWorker(1);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    private BlockId createSurplusCopyOnStoppedFirstWorker() throws IOException {
+        startCluster(2, 2);
+        BlockId blockId = insertKeys(1, 2);
+        cluster.addWorker();
+        cluster.stopWorker(1);
+        runRoundsUntil(() -> getReplicas(blockId).equals(List.of(2, 3)));
+        return blockId;
+    }
+
+    private void replaceDisk(int workerId) throws IOException {
+        cluster.stopWorker(workerId);
+        cluster.deleteDataDirectory(workerId);
+        cluster.startWorker(workerId);
+    }
+}
