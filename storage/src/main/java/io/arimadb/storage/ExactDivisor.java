@@ -9,7 +9,7 @@ import com.google.common.math.LongMath;
  * @param inverse the inverse of the odd part of {@code value}, modulo 2^64
  */
 public record ExactDivisor(long value, int shift, long inverse) {
-    public static ExactDivisor of(long value) {
+    private static ExactDivisor of(long value) {
         int shift = Long.numberOfTrailingZeros(value);
         long oddPart = value >>> shift;
         long inverse = oddPart;
@@ -21,18 +21,30 @@ public record ExactDivisor(long value, int shift, long inverse) {
     }
 
     /**
-     * Returns the greatest common divisor of the first {@code count} differences {@code values[i] - base}.
-     *
-     * @param bitUnion the bitwise OR of the differences, not 0. If a difference is 2^63 or more, the result is only the
-     *     greatest common power of two.
+     * Subtracts {@code minimum} from the first {@code count} values, which are not all equal, divides them by their
+     * greatest common divisor and returns it. If their range is 2^63 or more, only powers of two are divided out.
      */
-    public static ExactDivisor findGreatestCommon(long[] values, int count, long base, long bitUnion) {
+    public static long reduceValues(long[] values, int count, long minimum) {
+        long bitUnion = 0;
+        for (int index = 0; index < count; index++) {
+            long difference = values[index] - minimum;
+            values[index] = difference;
+            bitUnion |= difference;
+        }
+        ExactDivisor divisor = findGreatestCommon(values, count, bitUnion);
+        if (divisor.value != 1) {
+            divisor.divideAll(values, count);
+        }
+        return divisor.value;
+    }
+
+    private static ExactDivisor findGreatestCommon(long[] values, int count, long bitUnion) {
         long divisor = 0;
         for (int index = 0; bitUnion > 0 && Long.bitCount(divisor) != 1; ) {
-            divisor = LongMath.gcd(divisor, values[index++] - base);
+            divisor = LongMath.gcd(divisor, values[index++]);
             if (Long.bitCount(divisor) > 1) {
                 ExactDivisor candidate = of(divisor);
-                index = candidate.skipMultiples(values, index, count, base);
+                index = candidate.skipMultiples(values, index, count);
                 if (index == count) {
                     return candidate;
                 }
@@ -41,18 +53,21 @@ public record ExactDivisor(long value, int shift, long inverse) {
         return of(Long.lowestOneBit(bitUnion));
     }
 
-    public long divide(long multiple) {
-        return (multiple >>> shift) * inverse;
+    private void divideAll(long[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = (values[index] >>> shift) * inverse;
+        }
     }
 
-    /** Returns the first index from {@code startIndex} whose difference from {@code base} is not a multiple. */
-    private int skipMultiples(long[] values, int startIndex, int count, long base) {
+    /** Returns the first index from {@code startIndex} whose value is not a multiple. */
+    private int skipMultiples(long[] values, int startIndex, int count) {
         long maxQuotient = Long.MAX_VALUE / value;
-        int index = startIndex;
-        while (index < count
-                && Long.compareUnsigned(Long.rotateRight((values[index] - base) * inverse, shift), maxQuotient) <= 0) {
-            index++;
+        for (int index = startIndex; index < count; index++) {
+            long quotient = Long.rotateRight(values[index] * inverse, shift);
+            if ((quotient | (maxQuotient - quotient)) < 0) {
+                return index;
+            }
         }
-        return index;
+        return count;
     }
 }

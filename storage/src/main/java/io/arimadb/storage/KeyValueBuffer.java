@@ -62,6 +62,13 @@ public final class KeyValueBuffer {
         size = 0;
     }
 
+    /** Replaces the backing array of values by one that is at least as long, and returns the previous array. */
+    double[] replaceValues(double[] newValues) {
+        double[] previousValues = values;
+        values = newValues;
+        return previousValues;
+    }
+
     /** Exchanges the backing arrays with {@code other}, which has the same size. */
     void swapArrays(KeyValueBuffer other) {
         long[] previousKeys = keys;

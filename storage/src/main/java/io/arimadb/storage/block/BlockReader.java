@@ -50,13 +50,6 @@ public final class BlockReader {
         return rowRanges;
     }
 
-    /** Appends the visible rows' keys to {@code output}, in key order. The appended values are unspecified. */
-    public void readKeys(Block block, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
-        forEachPage(
-                findVisibleRows(block, range, deletedKeys),
-                (pageIndex, offset, count) -> appendKeys(block, pageIndex, offset, count, output));
-    }
-
     /** Appends the visible rows' keys and their values in a numeric column to {@code output}, in key order. */
     public void readPairs(
             Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
@@ -65,8 +58,10 @@ public final class BlockReader {
         forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
             pageCodec.decodeNumbers(
                     loadPage(block, valueColumnIndex, pageIndex), type, block.getPageRowCount(pageIndex), pageValues);
-            appendKeys(block, pageIndex, offset, count, output);
-            System.arraycopy(pageValues, offset, output.getValues(), output.size() - count, count);
+            int outputOffset = output.size();
+            output.resize(outputOffset + count);
+            System.arraycopy(getPageKeys(block, pageIndex), offset, output.getKeys(), outputOffset, count);
+            System.arraycopy(pageValues, offset, output.getValues(), outputOffset, count);
         });
     }
 
@@ -88,12 +83,6 @@ public final class BlockReader {
             column.appendRange(page, offset, count);
         });
         return column;
-    }
-
-    private void appendKeys(Block block, int pageIndex, int offset, int count, KeyValueBuffer output) {
-        long[] keys = getPageKeys(block, pageIndex);
-        output.resize(output.size() + count);
-        System.arraycopy(keys, offset, output.getKeys(), output.size() - count, count);
     }
 
     private int countRowsBelow(Block block, long key) {

@@ -1,5 +1,7 @@
 package io.arimadb.storage.codec;
 
+import java.util.Arrays;
+
 /** Stores unsigned numbers in {@code width} bits each, least significant bit first, padded to a whole byte. */
 final class BitPacking {
     /** The widest number that one long load holds at any bit offset. Wider numbers use 64 bits. */
@@ -13,6 +15,7 @@ final class BitPacking {
         return width <= MAX_UNALIGNED_WIDTH ? width : Long.SIZE;
     }
 
+    /** Overwrites {@code values}, whose length must be even. */
     static void pack(long[] values, int count, int width, ByteWriter output) {
         int position = output.advance(getByteCount(count, width));
         byte[] bytes = output.getBytes();
@@ -22,11 +25,17 @@ final class BitPacking {
             }
             return;
         }
+        // Narrow values are first joined into wider groups, because each step of the last loop waits for the previous.
+        int groupCount = count;
+        int groupWidth = width;
+        for (; 2 * groupWidth <= MAX_UNALIGNED_WIDTH; groupWidth *= 2) {
+            groupCount = joinPairs(values, groupCount, groupWidth);
+        }
         long pendingBits = 0;
         int pendingCount = 0;
-        for (int index = 0; index < count; index++) {
+        for (int index = 0; index < groupCount; index++) {
             pendingBits |= values[index] << pendingCount;
-            pendingCount += width;
+            pendingCount += groupWidth;
             LittleEndian.setLong(bytes, position, pendingBits);
             position += pendingCount >>> 3;
             pendingBits >>>= pendingCount & ~7;
@@ -35,24 +44,49 @@ final class BitPacking {
     }
 
     static void unpack(ByteReader input, int width, long[] values, int offset, int count) {
-        int position = input.advance(getByteCount(count, width));
+        int byteCount = getByteCount(count, width);
+        int position = input.advance(byteCount);
         byte[] bytes = input.getBytes();
+        if (position + byteCount + Long.BYTES > bytes.length) {
+            // The last load would pass the end of the array.
+            bytes = Arrays.copyOfRange(bytes, position, position + byteCount + Long.BYTES);
+            position = 0;
+        }
         long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-        for (int index = 0; index < count; index++) {
-            int bitOffset = index * width;
-            values[offset + index] = (loadPadded(bytes, position + (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask;
+        int index = 0;
+        if (4 * width <= MAX_UNALIGNED_WIDTH) {
+            for (; index < count - 3; index += 4) {
+                long bits = loadBits(bytes, position, index * width);
+                values[offset + index] = bits & mask;
+                values[offset + index + 1] = (bits >>> width) & mask;
+                values[offset + index + 2] = (bits >>> (2 * width)) & mask;
+                values[offset + index + 3] = (bits >>> (3 * width)) & mask;
+            }
+        } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
+            for (; index < count - 1; index += 2) {
+                long bits = loadBits(bytes, position, index * width);
+                values[offset + index] = bits & mask;
+                values[offset + index + 1] = (bits >>> width) & mask;
+            }
+        }
+        for (; index < count; index++) {
+            values[offset + index] = loadBits(bytes, position, index * width) & mask;
         }
     }
 
-    private static long loadPadded(byte[] bytes, int offset) {
-        if (offset <= bytes.length - Long.BYTES) {
-            return LittleEndian.getLong(bytes, offset);
+    private static int joinPairs(long[] values, int count, int width) {
+        if (count % 2 != 0) {
+            values[count] = 0;
         }
-        long word = 0;
-        for (int index = bytes.length - 1; index >= offset; index--) {
-            word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
+        int pairCount = (count + 1) / 2;
+        for (int index = 0; index < pairCount; index++) {
+            values[index] = values[2 * index] | (values[2 * index + 1] << width);
         }
-        return word;
+        return pairCount;
+    }
+
+    private static long loadBits(byte[] bytes, int position, int bitOffset) {
+        return LittleEndian.getLong(bytes, position + (bitOffset >>> 3)) >>> (bitOffset & 7);
     }
 
     private static int getByteCount(int count, int width) {

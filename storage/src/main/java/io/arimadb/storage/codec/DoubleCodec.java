@@ -22,7 +22,9 @@ public final class DoubleCodec {
         1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15
     };
     /** Larger integers save little, and arbitrary doubles would often match one by chance. */
-    private static final double MAX_SCALED_MAGNITUDE = 1e13;
+    private static final long MAX_SCALED_MAGNITUDE = 1L << 43;
+    /** Adding this rounds a double to an integer, which the low bits of the sum then hold. */
+    private static final double ROUNDING_OFFSET = 0x1.8p52;
 
     private static final int SAMPLE_COUNT = 4;
 
@@ -63,7 +65,10 @@ public final class DoubleCodec {
         }
         while (requiredScale > scale) {
             scale = requiredScale;
-            scaleToIntegers(values, offset, count, POWERS_OF_TEN[scale]);
+            exceptionCount = 0;
+            if (!scaleToIntegers(values, offset, count, POWERS_OF_TEN[scale])) {
+                collectExceptions(values, offset, count, POWERS_OF_TEN[scale]);
+            }
             // An exception can be a value with more decimals than the samples had.
             for (int exception = 0; exception < Math.min(exceptionCount, SAMPLE_COUNT); exception++) {
                 requiredScale = Math.max(requiredScale, findScale(values[offset + exceptionIndexes[exception]]));
@@ -82,14 +87,24 @@ public final class DoubleCodec {
         return true;
     }
 
-    /** Fills {@link #integers} and the exceptions. An exception repeats a neighbour, so that it widens no range. */
-    private void scaleToIntegers(double[] values, int offset, int count, double factor) {
-        exceptionCount = 0;
-        int firstValidIndex = 0;
+    /** Fills {@link #integers} in a loop without branches, and returns whether they reproduce all the values. */
+    private boolean scaleToIntegers(double[] values, int offset, int count, double factor) {
+        long mismatches = 0;
         for (int index = 0; index < count; index++) {
             double value = values[offset + index];
-            integers[index] = (long) Math.rint(value * factor);
-            if (!isDecimal(value, factor)) {
+            double rounded = value * factor + ROUNDING_OFFSET;
+            long integer = Double.doubleToRawLongBits(rounded) - Double.doubleToRawLongBits(ROUNDING_OFFSET);
+            integers[index] = integer;
+            mismatches |= Double.doubleToRawLongBits((double) integer / factor) ^ Double.doubleToRawLongBits(value);
+        }
+        return mismatches == 0;
+    }
+
+    /** The integer of an exception repeats a neighbour, so that it widens no range. */
+    private void collectExceptions(double[] values, int offset, int count, double factor) {
+        int firstValidIndex = 0;
+        for (int index = 0; index < count; index++) {
+            if (!isDecimal(values[offset + index], factor)) {
                 exceptionIndexes[exceptionCount++] = index;
                 firstValidIndex += firstValidIndex == index ? 1 : 0;
             }

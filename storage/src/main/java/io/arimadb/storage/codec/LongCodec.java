@@ -4,7 +4,7 @@ import io.arimadb.storage.ExactDivisor;
 
 /**
  * Lossless compression of longs in independent frames of {@link #FRAME_SIZE} values. A frame stores either the values or
- * their consecutive differences, whichever have the smaller range, as {@code minimum + divisor * packed[i]}:
+ * their consecutive differences, whichever appear to have the smaller range, as {@code minimum + divisor * packed[i]}:
  *
  * <pre>
  * byte           bit width, plus 0x80 for differences
@@ -19,8 +19,11 @@ public final class LongCodec {
     public static final int FRAME_SIZE = 256;
 
     private static final int DELTA_FLAG = 0x80;
+    private static final int SAMPLE_STRIDE = 19;
 
+    // The JIT vectorizes a loop over two long arrays only if it accesses both at the same index, hence the copies.
     private final long[] residuals = new long[FRAME_SIZE];
+    private final long[] successors = new long[FRAME_SIZE];
 
     public void encode(long[] values, int offset, int count, ByteWriter output) {
         for (int start = 0; start < count; start += FRAME_SIZE) {
@@ -36,27 +39,23 @@ public final class LongCodec {
     }
 
     private void encodeFrame(long[] values, int offset, int count, ByteWriter output) {
-        long minValue = values[offset];
-        long maxValue = minValue;
-        long minDelta = Long.MAX_VALUE;
-        long maxDelta = Long.MIN_VALUE;
-        for (int index = 1; index < count; index++) {
-            long value = values[offset + index];
-            long delta = value - values[offset + index - 1];
-            residuals[index - 1] = delta;
-            minValue = Math.min(minValue, value);
-            maxValue = Math.max(maxValue, value);
-            minDelta = Math.min(minDelta, delta);
-            maxDelta = Math.max(maxDelta, delta);
-        }
-        boolean usesDeltas = count > 1 && Long.compareUnsigned(maxDelta - minDelta, maxValue - minValue) < 0;
-        if (!usesDeltas) {
-            System.arraycopy(values, offset, residuals, 0, count);
-        }
+        boolean usesDeltas = hasSmallDeltas(values, offset, count);
         int residualCount = usesDeltas ? count - 1 : count;
-        long minimum = usesDeltas ? minDelta : minValue;
-        long range = (usesDeltas ? maxDelta : maxValue) - minimum;
-        long divisor = range == 0 ? 1 : reduceResiduals(residualCount, minimum);
+        System.arraycopy(values, offset, residuals, 0, count);
+        if (usesDeltas) {
+            System.arraycopy(values, offset + 1, successors, 0, residualCount);
+            for (int index = 0; index < residualCount; index++) {
+                residuals[index] = successors[index] - residuals[index];
+            }
+        }
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = 0; index < residualCount; index++) {
+            minimum = Math.min(minimum, residuals[index]);
+            maximum = Math.max(maximum, residuals[index]);
+        }
+        long range = maximum - minimum;
+        long divisor = range == 0 ? 1 : ExactDivisor.reduceValues(residuals, residualCount, minimum);
         int width = BitPacking.getWidth(Long.divideUnsigned(range, divisor));
         output.writeByte(usesDeltas ? width | DELTA_FLAG : width);
         if (usesDeltas) {
@@ -69,17 +68,20 @@ public final class LongCodec {
         }
     }
 
-    /** Subtracts {@code minimum} from the residuals, divides them by a common divisor and returns it. */
-    private long reduceResiduals(int count, long minimum) {
-        long bitUnion = 0;
-        for (int index = 0; index < count; index++) {
-            bitUnion |= residuals[index] - minimum;
+    /** Estimates from samples whether the differences have a smaller range than the values. */
+    private static boolean hasSmallDeltas(long[] values, int offset, int count) {
+        long minValue = values[offset];
+        long maxValue = minValue;
+        long minDelta = Long.MAX_VALUE;
+        long maxDelta = Long.MIN_VALUE;
+        for (int index = offset + 1; index < offset + count; index += SAMPLE_STRIDE) {
+            long delta = values[index] - values[index - 1];
+            minValue = Math.min(minValue, values[index]);
+            maxValue = Math.max(maxValue, values[index]);
+            minDelta = Math.min(minDelta, delta);
+            maxDelta = Math.max(maxDelta, delta);
         }
-        ExactDivisor divisor = ExactDivisor.findGreatestCommon(residuals, count, minimum, bitUnion);
-        for (int index = 0; index < count; index++) {
-            residuals[index] = divisor.divide(residuals[index] - minimum);
-        }
-        return divisor.value();
+        return count > 1 && Long.compareUnsigned(maxDelta - minDelta, maxValue - minValue) <= 0;
     }
 
     private static void decodeFrame(ByteReader input, long[] values, int offset, int count) {
@@ -94,7 +96,18 @@ public final class LongCodec {
         long divisor = width == 0 ? 1 : input.readVarint();
         BitPacking.unpack(input, width, values, start, offset + count - start);
         for (int index = start; index < offset + count; index++) {
-            values[index] = minimum + divisor * values[index] + (usesDeltas ? values[index - 1] : 0);
+            values[index] = minimum + divisor * values[index];
+        }
+        if (usesDeltas) {
+            computePrefixSums(values, offset, count);
+        }
+    }
+
+    private static void computePrefixSums(long[] values, int offset, int count) {
+        long sum = 0;
+        for (int index = offset; index < offset + count; index++) {
+            sum += values[index];
+            values[index] = sum;
         }
     }
 }
