@@ -161,12 +161,6 @@ public final class CatalogState {
         return searches.pinnedSnapshots();
     }
 
-    /** Returns whether an open transaction with an id up to {@code lastTransactionId} pins a retired block's table. */
-    public boolean isPinnedUpTo(BlockId blockId, long lastTransactionId) {
-        RetiredBlock block = blocks.retired().get(blockId);
-        return block != null && transactions.isPinned(new RetiredBlock(blockId, block.tableId(), lastTransactionId));
-    }
-
     boolean isReleasable(BlockId blockId) {
         RetiredBlock block = blocks.retired().get(blockId);
         return block != null

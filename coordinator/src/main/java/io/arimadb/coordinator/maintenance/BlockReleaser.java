@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Turns retired blocks into garbage. A long read pins its table only after it has started, when blocks of its snapshot
- * may already be retired. So a block waits for a grace period, and then for the pins that exist at that moment.
+ * Turns retired blocks into garbage once they have been unpinned for a grace period. The period covers short reads, which
+ * pin nothing, and the time until a long read has pinned its snapshot.
  */
 final class BlockReleaser {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
@@ -24,8 +24,6 @@ final class BlockReleaser {
     private final InventoryTracker tracker;
     private final long epoch;
     private final GracePeriod<BlockId> gracePeriod;
-    /** For each block past its grace period, the newest transaction that was open when the period expired. */
-    private final Map<BlockId, Long> lastReaderIds = new HashMap<>();
 
     BlockReleaser(MaintenanceContext context, InventoryTracker tracker, long epoch) {
         this.catalog = context.catalog();
@@ -36,16 +34,7 @@ final class BlockReleaser {
 
     void releaseBlocks() {
         CatalogState state = catalog.getLocalState();
-        Set<BlockId> expiredIds = gracePeriod.updateKeys(state.getReleasableBlocks());
-        long newestId = state.getOpenTransactions().stream()
-                .mapToLong(OpenTransaction::id)
-                .max()
-                .orElse(0);
-        lastReaderIds.keySet().retainAll(expiredIds);
-        expiredIds.forEach(blockId -> lastReaderIds.putIfAbsent(blockId, newestId));
-        List<BlockId> releasedIds = lastReaderIds.entrySet().stream()
-                .filter(entry -> !state.isPinnedUpTo(entry.getKey(), entry.getValue()))
-                .map(Map.Entry::getKey)
+        List<BlockId> releasedIds = gracePeriod.updateKeys(state.getReleasableBlocks()).stream()
                 .limit(MAX_BLOCKS_PER_RECORD)
                 .toList();
         if (!releasedIds.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.coordinator.catalog.CatalogCommands;
+
 import com.google.common.base.Ticker;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.membership.Membership;
@@ -19,7 +21,7 @@ record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirector
 
     /** Begins a transaction, and commits it with the command that {@code body} returns. Any failure aborts it. */
     void runTransaction(long epoch, LongFunction<CatalogCommand> body) {
-        long transactionId = LoggedTransactions.begin(catalog, List.of());
+        long transactionId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction());
         try {
             catalog.executeAsLeader(epoch, body.apply(transactionId));
         } catch (RuntimeException e) {

@@ -26,10 +26,10 @@ class GarbageCollectionTest extends MaintenanceTestBase {
     }
 
     @Test
-    void retiredBlockWaitsForPinWithinGracePeriodButNotForLaterPin() throws IOException {
+    void retiredBlockWaitsForPinWithinGracePeriod() throws IOException {
         startCluster(1, 1);
         BlockId blockId = insertKeys(1, 2);
-        CatalogCommand pin = CatalogCommands.beginTransaction(List.of(getTable().id()));
+        CatalogCommand pin = CatalogCommands.pinTable(cluster.catalog.read(), getTable().id());
         commit(transaction -> transaction.truncateTable(TABLE));
         manager.runRound();
         advanceClock(BlockReleaser.GRACE_PERIOD.minusSeconds(1));
@@ -39,7 +39,6 @@ class GarbageCollectionTest extends MaintenanceTestBase {
         runRounds(4);
         assertThat(cluster.listBlocks(1)).containsExactly(blockId);
 
-        cluster.catalog.execute(pin);
         cluster.catalog.execute(CatalogCommands.abortTransaction(readerId));
         runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
     }

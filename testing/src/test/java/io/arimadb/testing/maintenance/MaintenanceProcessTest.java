@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 /** Checks through SQL and the workers' files that maintenance runs by itself in a cluster of real processes. */
 class MaintenanceProcessTest {
     private static final int INSERT_COUNT = 60;
+    /** Up to about 12 one-row blocks are together smaller than the merged block, and so stay beside it. */
+    private static final int MAX_COMPACTED_FILE_COUNT = 16;
 
     @Test
     void rowsSurviveCompactionDiskReplacementAndDecommissioning() throws Exception {
@@ -34,7 +36,7 @@ class MaintenanceProcessTest {
             for (int key = 1; key <= INSERT_COUNT; key++) {
                 statement.execute("INSERT INTO load VALUES (%d, %d)".formatted(key, key));
             }
-            waitUntil(() -> listBlockFiles(originalWorkers.getLast()).size() < 8);
+            waitUntil(() -> listBlockFiles(originalWorkers.getLast()).size() <= MAX_COMPACTED_FILE_COUNT);
 
             ProcessNode replaced = originalWorkers.getFirst();
             replaced.kill();
