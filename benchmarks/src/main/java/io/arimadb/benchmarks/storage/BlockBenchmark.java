@@ -50,7 +50,9 @@ public class BlockBenchmark extends RowBenchmark {
         shuffledRanges.addAll(sortedRanges);
         Collections.shuffle(shuffledRanges, new Random(1));
         double rowCount = rows.getRowCount();
-        System.out.printf("bytes/row: %.2f stored, %.2f sent%n", block.getByteCount() / rowCount, readAndEncodeSlices() / rowCount);
+        System.out.printf(
+                "bytes/row: %.2f stored, %.2f sent%n",
+                block.getByteCount() / rowCount, readAndEncodeSlices() / rowCount);
     }
 
     @Benchmark
@@ -60,7 +62,9 @@ public class BlockBenchmark extends RowBenchmark {
 
     @Benchmark
     public int countSliceRows() {
-        return sortedRanges.stream().mapToInt(range -> reader.countRows(block, range, KeyRangeSet.EMPTY)).sum();
+        return sortedRanges.stream()
+                .mapToInt(range -> reader.countRows(block, range, KeyRangeSet.EMPTY))
+                .sum();
     }
 
     @Benchmark

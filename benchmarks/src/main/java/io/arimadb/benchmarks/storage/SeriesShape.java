@@ -17,7 +17,8 @@ public enum SeriesShape {
 
     SeriesSpec createSpec(long rowCount) {
         boolean isLoad = this == LOAD;
-        return new SeriesSpec(rowCount, List.of(0.5, -0.3), isLoad ? 0 : 1, List.of(0.4, 0.2), 0, isLoad ? 30 : 1, 1, true, isLoad);
+        return new SeriesSpec(
+                rowCount, List.of(0.5, -0.3), isLoad ? 0 : 1, List.of(0.4, 0.2), 0, isLoad ? 30 : 1, 1, true, isLoad);
     }
 
     /** Returns {@link #BLOCK_ROW_COUNT} rows of one block of a shuffled series of about {@code blockCount} blocks. */

@@ -3,13 +3,9 @@ package io.arimadb.coordinator.maintenance;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.storage.BlockId;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * Turns retired blocks into garbage once they have been unpinned for a grace period. The period covers short reads, which

@@ -1,16 +1,14 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.coordinator.catalog.CatalogCommands;
-
 import com.google.common.base.Ticker;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.LongFunction;
 
 /** The services that all maintenance tasks use. */

@@ -86,7 +86,8 @@ final class TableCompactor {
             return false;
         }
         context.runTransaction(epoch, transactionId -> {
-            WrittenBlock merged = mergeBlocks(table, sources, placement.chooseTarget(table.name(), new BlockId(transactionId, 0)));
+            WrittenBlock merged =
+                    mergeBlocks(table, sources, placement.chooseTarget(table.name(), new BlockId(transactionId, 0)));
             return CatalogCommands.replaceBlocks(
                     transactionId,
                     table,

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
@@ -11,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CompactionTest extends MaintenanceTestBase {
     @Test
@@ -23,7 +24,8 @@ class CompactionTest extends MaintenanceTestBase {
         writes.join();
         long version = getTable().version();
 
-        runRoundsUntil(() -> !compactor.runRound() && countFiles(4) == 2 * getTable().getBlocks().size());
+        runRoundsUntil(() -> !compactor.runRound()
+                && countFiles(4) == 2 * getTable().getBlocks().size());
 
         assertThat(getTable().getBlocks()).hasSizeLessThan(20);
         assertThat(getTable().version()).isEqualTo(version);
@@ -73,6 +75,8 @@ class CompactionTest extends MaintenanceTestBase {
     }
 
     private int countFiles(int workerCount) {
-        return IntStream.rangeClosed(1, workerCount).map(workerId -> cluster.listBlocks(workerId).size()).sum();
+        return IntStream.rangeClosed(1, workerCount)
+                .map(workerId -> cluster.listBlocks(workerId).size())
+                .sum();
     }
 }

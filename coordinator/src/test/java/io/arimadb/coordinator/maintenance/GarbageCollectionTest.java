@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.User;
@@ -11,7 +13,6 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class GarbageCollectionTest extends MaintenanceTestBase {
     @Test
@@ -29,7 +30,8 @@ class GarbageCollectionTest extends MaintenanceTestBase {
     void retiredBlockWaitsForPinWithinGracePeriod() throws IOException {
         startCluster(1, 1);
         BlockId blockId = insertKeys(1, 2);
-        CatalogCommand pin = CatalogCommands.pinTable(cluster.catalog.read(), getTable().id());
+        CatalogCommand pin =
+                CatalogCommands.pinTable(cluster.catalog.read(), getTable().id());
         commit(transaction -> transaction.truncateTable(TABLE));
         manager.runRound();
         advanceClock(BlockReleaser.GRACE_PERIOD.minusSeconds(1));
@@ -61,8 +63,16 @@ class GarbageCollectionTest extends MaintenanceTestBase {
     void abortsTransactionOnlyAfterUninterruptedOutageOfItsCoordinator() throws IOException {
         startCluster(0, 1);
         cluster.catalog.execute(CatalogCommands.beginTransaction());
-        Iterator<CoordinatorRow.Role> roles = List.of(CoordinatorRow.Role.UNREACHABLE, CoordinatorRow.Role.FOLLOWER, CoordinatorRow.Role.UNREACHABLE, CoordinatorRow.Role.UNREACHABLE).iterator();
-        var orphans = new OrphanedTransactions(context, () -> List.of(new CoordinatorRow(0, cluster.getCoordinatorAddress(), false, roles.next(), 0, 0)), 1);
+        Iterator<CoordinatorRow.Role> roles = List.of(
+                        CoordinatorRow.Role.UNREACHABLE,
+                        CoordinatorRow.Role.FOLLOWER,
+                        CoordinatorRow.Role.UNREACHABLE,
+                        CoordinatorRow.Role.UNREACHABLE)
+                .iterator();
+        var orphans = new OrphanedTransactions(
+                context,
+                () -> List.of(new CoordinatorRow(0, cluster.getCoordinatorAddress(), false, roles.next(), 0, 0)),
+                1);
         while (roles.hasNext()) {
             assertThat(cluster.catalog.read().getOpenTransactions()).hasSize(1);
             orphans.runRound();

@@ -1,7 +1,10 @@
 package io.arimadb.coordinator.maintenance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Ticker;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -25,8 +28,6 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.arimadb.coordinator.table.InProcessCluster;
 
 /** A cluster with one table, whose maintenance rounds and clock the test controls. */
 abstract class MaintenanceTestBase {
@@ -52,7 +53,8 @@ abstract class MaintenanceTestBase {
         });
         manager = new ReplicaManager(context, 1);
         compactor = new TableCompactor(context, cluster.placement, 1);
-        commit(transaction -> transaction.createTable(TABLE, new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0)));
+        commit(transaction ->
+                transaction.createTable(TABLE, new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0)));
     }
 
     @AfterEach
@@ -109,16 +111,19 @@ abstract class MaintenanceTestBase {
     }
 
     void assertKeys(List<Long> expectedKeys) {
-        try (Transaction transaction = cluster.begin(); ReadView view = transaction.openView()) {
+        try (Transaction transaction = cluster.begin();
+                ReadView view = transaction.openView()) {
             assertThat(readKeys(view)).isEqualTo(expectedKeys);
         }
     }
 
     static List<Long> readKeys(ReadView view) {
         List<Long> keys = new ArrayList<>();
-        try (RowCursor cursor = view.scanRows(new ScanRequest(TABLE, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT))) {
+        try (RowCursor cursor = view.scanRows(new ScanRequest(
+                TABLE, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT))) {
             for (RowBatch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
-                Arrays.stream(batch.getColumn(0).getLongs(), 0, batch.getRowCount()).forEach(keys::add);
+                Arrays.stream(batch.getColumn(0).getLongs(), 0, batch.getRowCount())
+                        .forEach(keys::add);
             }
         }
         return keys;

@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.maintenance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.rpc.block.BlockMessages;
@@ -10,17 +13,17 @@ import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class RepairTest extends MaintenanceTestBase {
     @Test
     void restoresReplicasOnEmptyDiskAndReportsHealth() throws IOException {
         startCluster(2, 2);
         BlockId blockId = insertKeys(1, 2);
-        Maintenance maintenance = new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of);
+        Maintenance maintenance =
+                new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of);
         replaceDisk(1);
-        assertThat(maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount()).isOne();
+        assertThat(maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount())
+                .isOne();
 
         runRoundsUntil(() -> maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount() == 0);
 
@@ -28,7 +31,8 @@ class RepairTest extends MaintenanceTestBase {
         cluster.stopWorker(2);
         assertKeys(List.of(1L, 2L));
         cluster.stopWorker(1);
-        assertThat(maintenance.getReplicationHealth().getFirst().unavailableBlockCount()).isOne();
+        assertThat(maintenance.getReplicationHealth().getFirst().unavailableBlockCount())
+                .isOne();
     }
 
     @Test
@@ -37,7 +41,9 @@ class RepairTest extends MaintenanceTestBase {
         BlockId blockId = insertKeys(1, 2);
         runRounds(1);
         Files.write(cluster.getDataDirectory(1).resolve("segment-0/blocks/" + blockId + ".block"), new byte[99]);
-        assertThatThrownBy(() -> context.createStub(1, InProcessCluster.TIMEOUT).readBlock(BlockMessages.toMessage(blockId))).hasMessageContaining("corrupt");
+        assertThatThrownBy(() ->
+                        context.createStub(1, InProcessCluster.TIMEOUT).readBlock(BlockMessages.toMessage(blockId)))
+                .hasMessageContaining("corrupt");
 
         runRoundsUntil(() -> cluster.listBlocks(1).contains(blockId));
 
@@ -71,7 +77,8 @@ class RepairTest extends MaintenanceTestBase {
         replaceDisk(3);
         cluster.startWorker(1);
 
-        runRoundsUntil(() -> cluster.listBlocks(2).contains(blockId) && cluster.listBlocks(3).contains(blockId));
+        runRoundsUntil(() ->
+                cluster.listBlocks(2).contains(blockId) && cluster.listBlocks(3).contains(blockId));
 
         assertKeys(List.of(1L, 2L));
     }
@@ -86,7 +93,10 @@ class RepairTest extends MaintenanceTestBase {
         FileSweeper sweeper = new FileSweeper(context, tracker, 1);
 
         Collection<Inventory> listedBeforeCopy = tracker.refreshInventories();
-        context.createStub(1, InProcessCluster.TIMEOUT).copyBlock(CopyBlockRequest.newBuilder().setId(BlockMessages.toMessage(blockId)).build());
+        context.createStub(1, InProcessCluster.TIMEOUT)
+                .copyBlock(CopyBlockRequest.newBuilder()
+                        .setId(BlockMessages.toMessage(blockId))
+                        .build());
         sweeper.sweepFiles(listedBeforeCopy);
         assertThat(cluster.listBlocks(1)).containsExactly(blockId);
 

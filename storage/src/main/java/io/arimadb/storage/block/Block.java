@@ -13,11 +13,13 @@ import io.arimadb.storage.codec.ByteReader;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 
 /**
  * An immutable block file in memory, usually memory-mapped; {@link BlockReader} decodes its rows. A block is thread-safe
- * and unaffected by interruption. Once its owner unmaps the file, reads fail with {@link ErrorCode#UNAVAILABLE}.
+ * and unaffected by interruption. After {@link #revokeAccess}, reads fail with {@link ErrorCode#UNAVAILABLE}.
  *
  * <p>The header is decoded to the heap once, and each page is copied before it is verified, so a change to the file under
  * the mapping cannot give wrong rows.
@@ -27,6 +29,8 @@ public final class Block {
     private final BlockHeader header;
     private final int headerSize;
     private final Consumer<CorruptDataException> corruptionListener;
+    private final StampedLock accessLock = new StampedLock();
+    private boolean isRevoked;
 
     /**
      * Verifies the header of {@code file}.
@@ -90,6 +94,16 @@ public final class Block {
         }
     }
 
+    /**
+     * Waits for running accesses to the file and fails later ones. The owner calls this before it unmaps the file, because
+     * closing a shared arena sets the interrupt flag of each thread that is accessing it.
+     */
+    public void revokeAccess() {
+        long stamp = accessLock.writeLock();
+        isRevoked = true;
+        accessLock.unlockWrite(stamp);
+    }
+
     long[] getPageFirstKeys() {
         return header.pageFirstKeys();
     }
@@ -122,11 +136,15 @@ public final class Block {
     }
 
     private void copyBytes(int offset, byte[] target, int count) {
+        Lock lock = accessLock.asReadLock();
+        lock.lock();
         try {
+            if (isRevoked) {
+                throw new ArimadbException(ErrorCode.UNAVAILABLE, "block " + getId() + " was closed during a read");
+            }
             MemorySegment.copy(file, JAVA_BYTE, offset, target, 0, count);
-        } catch (IllegalStateException e) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "block " + getId() + " was closed during a read", e);
         } finally {
+            lock.unlock();
             // The owner may unmap the file as soon as this object is unreachable.
             Reference.reachabilityFence(this);
         }

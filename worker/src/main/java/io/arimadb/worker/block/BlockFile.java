@@ -72,6 +72,10 @@ final class BlockFile {
 
     /** Unmaps the file, so that deleting it frees its disk space at once. */
     synchronized void unmap() {
+        Block block = openBlock.get();
+        if (block != null) {
+            block.revokeAccess();
+        }
         openBlock.clear();
         mapping.clean();
     }
