@@ -1,0 +1,54 @@
+# Loading files
+
+**Problem.** `load` must accept files as analysts save them, name the line and value of a bad cell, commit many files as
+one transaction, and reach 2e7 rows/s on 32 cores.
+
+All timings are for 5e7 rows of a timestamp and a double (1.4 GB of CSV), on a 32-core machine that other work kept at a
+load average of 20 to 50. Wall times are therefore pessimistic, and none was taken on an idle machine.
+
+## Where to parse
+
+A transaction belongs to one connection, so several COPY streams would need a commit protocol between sessions. The client
+parses instead, on all its cores, and sends one binary COPY. It also knows file names and line numbers, which the server
+does not. One thread per file cuts the text at line ends outside quotes, and FastCSV parses the blocks.
+
+Parquet is decoded by DuckDB, which is already a dependency, and cast to text, so that one set of rules converts every
+cell. That is the slow choice: encoding took 6.8 s and 177 s of CPU, against 3.7 s and 45 s for the same rows as CSV.
+
+## Delimiter detection
+
+| | DuckDB `sniff_csv` | univocity 2.9.1 |
+|---|---|---|
+| 700-row files with commas, semicolons, tabs and decimal commas | all right | all right |
+| Three 2-row files with semicolons and decimal commas | 0 right | 2 right |
+| A comma file with an unclosed quote | wrong | right |
+
+univocity did better unaided, but would be a second CSV library. DuckDB is right on the tests' short files once it sees
+only the second half of the sample, without quoted text and decimal commas. Titles with punctuation misled it until the
+first half was dropped. It takes 0.9 s to load, so it is skipped when the sample holds no other delimiter than commas.
+
+Types are not left to a sniffer, because one bad cell must be an error and must not make its column text. For the same
+reason the first integer column is not always the time: beside dates saved as spreadsheet serial numbers, that column is
+the readings.
+
+## Speed
+
+| | Seconds | Rows/s |
+|---|---|---|
+| The client alone, discarding its output | 3.7 | 1.3e7 |
+| End to end, the server parsing on the session's thread | 13.5, 8.7 | 3.7e6 to 5.8e6 |
+| End to end, the server parsing in parallel | 7.0, 8.7, 6.4, 6.7, 5.7 | 5.7e6 to 8.8e6 |
+| The same as 16 files | 7.7, 11.4, 13.3 | 3.8e6 to 6.5e6 |
+| The same as Parquet | 19.3 | 2.6e6 |
+
+The goal was not reached under these conditions. Three stages are serial, and each used 2.2 to 2.6 s of CPU: splitting one
+file, the client's main thread (start-up and sending), and the server's session thread. That bounds one stream at about
+2e7 rows/s; more needs several streams in one transaction.
+
+Tried without gain, and removed:
+
+| Change | Before | After |
+|---|---|---|
+| Finding line ends with the vectorized `String.indexOf` (splitter CPU per row) | 42, 46, 139 ns | 39, 40, 41 ns |
+| Parsing a timestamp once where it cannot have an offset (encoder CPU per row) | 421, 433, 644 ns | 418, 448, 457 ns |
+| The parallel collector instead of G1 (client alone) | 3.7 s | 3.8 s |
