@@ -75,7 +75,7 @@ public final class Estimator {
 
     private int getLagCount() {
         return startsFromSummary
-                ? SummaryObjective.getLagCount(order)
+                ? SummaryObjective.getLagCount(order, rowCount)
                 : Math.max(ZERO_START_LAG_COUNT, order.getArLag());
     }
 

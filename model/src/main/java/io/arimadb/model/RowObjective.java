@@ -36,10 +36,11 @@ final class RowObjective implements NewtonOptimizer.Function {
 
     @Override
     public Quadratic evaluate(double[] coefficients) {
-        double[][] hessian =
-                summary != null && evaluationCount < MAX_SUMMARY_HESSIAN_COUNT && summary.isAccurate(coefficients)
-                        ? summary.evaluate(coefficients).hessian()
-                        : null;
+        double[][] hessian = summary != null
+                        && evaluationCount < MAX_SUMMARY_HESSIAN_COUNT
+                        && summary.hasAccurateHessian(coefficients)
+                ? summary.evaluate(coefficients).hessian()
+                : null;
         Evaluation evaluation =
                 rows.evaluate(coefficients, hessian == null ? DerivativeOrder.HESSIAN : DerivativeOrder.GRADIENT);
         evaluationCount++;

@@ -22,6 +22,9 @@ public final class NewtonOptimizer {
     private static final double MAX_RADIUS = 1;
     private static final double MIN_RADIUS = 1e-14;
     private static final double MIN_TANGENT_LENGTH = 0.02;
+    private static final double MIN_EXTRAPOLATION_GAIN_RATIO = 1.1;
+    private static final double MIN_EXTRAPOLATED_COORDINATE = 1;
+    private static final double MAX_EXTRAPOLATED_STEP = 0.495;
     private static final double GOOD_GAIN_RATIO = 0.75;
     private static final double POOR_GAIN_RATIO = 0.25;
     private static final double MIN_GAIN_RATIO = 1e-4;
@@ -61,6 +64,7 @@ public final class NewtonOptimizer {
     private Quadratic model;
     private double radius = INITIAL_RADIUS;
     private int stepCount;
+    private double lastGainRatio;
     private boolean stepsInCoefficients;
 
     private NewtonOptimizer(Function function, ParameterTransform transform, double[] start) {
@@ -96,6 +100,8 @@ public final class NewtonOptimizer {
                     continue;
                 }
                 trialPoint = onTangent;
+            } else if (step.isNewton() && lastGainRatio > MIN_EXTRAPOLATION_GAIN_RATIO) {
+                trialPoint = extrapolateStep(step.vector());
             }
             double[] trialCoefficients = transform.toCoefficients(trialPoint);
             boolean negligible = step.isNewton() && isWithinTolerance(trialCoefficients);
@@ -107,10 +113,27 @@ public final class NewtonOptimizer {
             if (negligible && gainRatio <= MIN_GAIN_RATIO) {
                 return true;
             }
+            lastGainRatio = gainRatio;
             updateRadius(step, gainRatio);
             updateModel(stepsInCoefficients ^ (gainRatio < POOR_GAIN_RATIO));
         }
         return false;
+    }
+
+    /**
+     * Lengthens a Newton step towards the unit circle. There the objective resembles {@code cosh(2 (u - minimum))} in a
+     * coordinate {@code u}, so the Newton step is {@code tanh(2 distance) / 2}: below 0.5, however distant the minimum.
+     */
+    private double[] extrapolateStep(double[] step) {
+        double[] target = MathArrays.ebeAdd(point, step);
+        for (int i = 0; i < step.length; i++) {
+            if (!transform.isMean(i) && Math.abs(point[i]) > MIN_EXTRAPOLATED_COORDINATE && step[i] * point[i] > 0) {
+                double distance =
+                        ParameterTransform.toCoordinate(2 * Math.min(Math.abs(step[i]), MAX_EXTRAPOLATED_STEP)) / 2;
+                target[i] = point[i] + Math.copySign(distance, step[i]);
+            }
+        }
+        return transform.clampToBox(target);
     }
 
     /** A long tangent has run into the unit circle; on a short one, the rounding of the conversion shows. */

@@ -61,6 +61,10 @@ public final class ParameterTransform {
         return scales.length;
     }
 
+    boolean isMean(int index) {
+        return index == meanIndex;
+    }
+
     boolean isAtBound(double[] point, int index) {
         return Math.abs(point[index]) >= bounds[index];
     }
@@ -83,7 +87,7 @@ public final class ParameterTransform {
 
     /** Returns whether {@code step} in coordinate {@code index} is smaller than the spacing of doubles at the mean. */
     boolean isBelowMeanResolution(int index, double step, double[] coefficients) {
-        return index == meanIndex && Math.abs(step * scales[index]) < Math.ulp(coefficients[index]);
+        return isMean(index) && Math.abs(step * scales[index]) < Math.ulp(coefficients[index]);
     }
 
     public double[] toCoefficients(double[] point) {
@@ -198,7 +202,8 @@ public final class ParameterTransform {
         }
     }
 
-    private static double toCoordinate(double partial) {
+    /** The inverse hyperbolic tangent. */
+    static double toCoordinate(double partial) {
         return 0.5 * StrictMath.log1p(2 * partial / (1 - partial));
     }
 

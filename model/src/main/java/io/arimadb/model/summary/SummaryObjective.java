@@ -20,21 +20,34 @@ import java.util.Map;
  * count. Each evaluation uses the fewest lags within which the MA filter decays. Not thread-safe.
  */
 public final class SummaryObjective implements NewtonOptimizer.Function {
-    private static final int MIN_LAG_COUNT = 512;
+    static final int MIN_LAG_COUNT = 512;
+
+    /** From this row count on, a pass costs more than the second 512 lags that often save it. */
+    private static final long LONG_SERIES_ROW_COUNT = 1 << 20;
+
     private static final int MAX_LAG_COUNT = 16_384;
     private static final int MIN_EVALUATED_LAG_COUNT = 16;
 
     /** The summary is accurate if the MA filter decays by {@code exp} of this before the taper starts. */
     private static final double ACCURATE_DECAY = -24;
 
+    /** The same for the Hessian, which needs half as many digits. */
+    private static final double HESSIAN_DECAY = -12;
+
     /** The summary locates minima if the MA filter decays by {@code exp} of this before the taper starts. */
     private static final double USABLE_DECAY = -4;
 
     private final SeriesSummary summary;
     private final Order order;
+    private final int maxLagCount;
     private final Map<Integer, double[]> tapers = new HashMap<>();
 
     public SummaryObjective(SeriesSummary summary, Order order) {
+        this(summary, order, summary.getLagCount());
+    }
+
+    SummaryObjective(SeriesSummary summary, Order order, int maxLagCount) {
+        this.maxLagCount = maxLagCount;
         this.summary = summary;
         this.order = new Order(order.factors().stream()
                 .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
@@ -42,40 +55,43 @@ public final class SummaryObjective implements NewtonOptimizer.Function {
     }
 
     /** Returns the lag count of the summary for {@code order}. It takes few values, so that most orders share one. */
-    public static int getLagCount(Order order) {
+    public static int getLagCount(Order order, long rowCount) {
         int required = Math.max(32 * order.getMaLag(), 4 * order.getArLag());
-        return IntMath.ceilingPowerOfTwo(Math.clamp(required, MIN_LAG_COUNT, MAX_LAG_COUNT));
+        return IntMath.ceilingPowerOfTwo(Math.clamp(
+                required, rowCount < LONG_SERIES_ROW_COUNT ? MIN_LAG_COUNT : 2 * MIN_LAG_COUNT, MAX_LAG_COUNT));
     }
 
     @Override
     public Quadratic evaluate(double[] coefficients) {
         int lagCount = MIN_EVALUATED_LAG_COUNT;
-        while (lagCount <= summary.getLagCount() && !isAccurate(coefficients, lagCount)) {
+        while (lagCount <= maxLagCount && !isAccurate(coefficients, lagCount)) {
             lagCount *= 2;
         }
-        if (summary.isWhole() && summary.getRowCount() <= (long) SeriesSummary.MIN_ROWS_PER_LAG * lagCount) {
+        if (summary.isWhole()
+                && (lagCount > maxLagCount
+                        || summary.getRowCount() <= (long) SeriesSummary.MIN_ROWS_PER_LAG * lagCount)) {
             return evaluateRows(summary.getHead(), coefficients);
         }
-        lagCount = Math.min(lagCount, summary.getLagCount());
+        lagCount = Math.min(lagCount, maxLagCount);
         SeriesSummary.Decomposition decomposition = summary.getDecomposition(lagCount);
         double[] taper = tapers.computeIfAbsent(lagCount, this::createTaper);
         return ToeplitzForm.evaluate(order, coefficients, decomposition.interior(), taper)
                 .add(evaluateRows(decomposition.edges(), coefficients));
     }
 
-    /** Returns whether truncating the lags has a negligible effect at {@code coefficients}. */
-    public boolean isAccurate(double[] coefficients) {
-        return summary.isWhole() || isAccurate(coefficients, summary.getLagCount());
+    /** Returns whether the Hessian at {@code coefficients} is accurate enough for Newton steps and standard errors. */
+    public boolean hasAccurateHessian(double[] coefficients) {
+        return summary.isWhole() || decaysBeforeTaper(coefficients, HESSIAN_DECAY, maxLagCount);
     }
 
     /** Returns whether an MA root is next to the limit of the region in which the summary locates minima. */
     public boolean isAtLimit(double[] coefficients) {
-        return !summary.isWhole() && !decaysBeforeTaper(coefficients, 1.25 * USABLE_DECAY, summary.getLagCount());
+        return !summary.isWhole() && !decaysBeforeTaper(coefficients, 1.25 * USABLE_DECAY, maxLagCount);
     }
 
     /** Returns the largest inverse MA root modulus at which the summary locates minima. */
     double getUsableRootRadius() {
-        return summary.isWhole() ? 1 : getRootRadius(USABLE_DECAY, summary.getLagCount());
+        return summary.isWhole() ? 1 : getRootRadius(USABLE_DECAY, maxLagCount);
     }
 
     private boolean isAccurate(double[] coefficients, int lagCount) {

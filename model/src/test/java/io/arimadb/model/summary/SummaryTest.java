@@ -54,7 +54,9 @@ class SummaryTest {
                 .doubles(order.getCoefficientCount() + (long) meanCount, -0.25, 0.25)
                 .toArray();
         SeriesSummary summary = SeriesSummary.of(
-                LocalSeries.of(values, chunkCount), Differencing.of(order), SummaryObjective.getLagCount(order));
+                LocalSeries.of(values, chunkCount),
+                Differencing.of(order),
+                SummaryObjective.getLagCount(order, rowCount));
 
         Quadratic actual = new SummaryObjective(summary, order).evaluate(coefficients);
 
