@@ -1,24 +1,26 @@
 package io.arimadb.model.summary;
 
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * {@link #LANE_COUNT} independent complex FFTs at once. No operation crosses lanes, so the bits do not depend on the
+ * One complex FFT in each lane of a chunk. No operation crosses lanes, so the bits do not depend on the
  * hardware's vector width.
  *
  * <p>Element {@code i} of lane {@code l} has its real part at {@code i * STRIDE + l} and its imaginary part
  * {@code LANE_COUNT} further.
  */
 final class BatchedFft {
-    static final int LANE_COUNT = 8;
     static final int STRIDE = 2 * LANE_COUNT;
     static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() > LANE_COUNT
             ? DoubleVector.SPECIES_512
             : DoubleVector.SPECIES_PREFERRED;
 
+    private static final int CACHED_LENGTH = 256;
     private static final Map<Integer, BatchedFft> INSTANCES = new ConcurrentHashMap<>();
 
     private final int size;
@@ -47,14 +49,27 @@ final class BatchedFft {
 
     /** Transforms in place by decimation in frequency, leaving the output in bit-reversed order. */
     void transform(double[] data) {
-        int span = size;
-        for (; span >= 4; span /= 4) {
-            for (int start = 0; start < size; start += span) {
-                applyRadix4(data, start, span);
+        transformRange(data, 0, size);
+        if (Integer.numberOfTrailingZeros(size) % 2 == 1) {
+            for (int position = 0; position < size / 2 * STRIDE; position += SPECIES.length()) {
+                applyRadix2Butterfly(data, position + position / STRIDE * STRIDE);
             }
         }
-        if (span == 2) {
-            applyRadix2(data);
+    }
+
+    /** Recurses depth first until a range fits in the level 1 cache. */
+    private void transformRange(double[] data, int first, int length) {
+        if (length > CACHED_LENGTH) {
+            applyRadix4(data, first, length);
+            for (int start = first; start < first + length; start += length / 4) {
+                transformRange(data, start, length / 4);
+            }
+            return;
+        }
+        for (int span = length; span >= 4; span /= 4) {
+            for (int start = first; start < first + length; start += span) {
+                applyRadix4(data, start, span);
+            }
         }
     }
 
@@ -63,12 +78,13 @@ final class BatchedFft {
         int twiddleStep = size / span;
         for (int position = 0; position < span / 4 * LANE_COUNT; position += SPECIES.length()) {
             int element = position / LANE_COUNT;
-            applyButterfly(data, (start + element) * STRIDE + position % LANE_COUNT, quarter, element * twiddleStep);
+            applyRadix4Butterfly(
+                    data, (start + element) * STRIDE + position % LANE_COUNT, quarter, element * twiddleStep);
         }
     }
 
     // One method without helpers: a vector that is passed to a method that the JIT does not inline is heap-allocated.
-    private void applyButterfly(double[] data, int index0, int quarter, int twiddle) {
+    private void applyRadix4Butterfly(double[] data, int index0, int quarter, int twiddle) {
         int index1 = index0 + quarter;
         int index2 = index1 + quarter;
         int index3 = index2 + quarter;
@@ -100,14 +116,10 @@ final class BatchedFft {
         real.mul(sines[3 * twiddle]).add(imag.mul(cosines[3 * twiddle])).intoArray(data, index3 + LANE_COUNT);
     }
 
-    private void applyRadix2(double[] data) {
-        for (int start = 0; start < size * STRIDE; start += 2 * STRIDE) {
-            for (int i = start; i < start + STRIDE; i += SPECIES.length()) {
-                DoubleVector first = DoubleVector.fromArray(SPECIES, data, i);
-                DoubleVector second = DoubleVector.fromArray(SPECIES, data, i + STRIDE);
-                first.add(second).intoArray(data, i);
-                first.sub(second).intoArray(data, i + STRIDE);
-            }
-        }
+    private static void applyRadix2Butterfly(double[] data, int index) {
+        DoubleVector first = DoubleVector.fromArray(SPECIES, data, index);
+        DoubleVector second = DoubleVector.fromArray(SPECIES, data, index + STRIDE);
+        first.add(second).intoArray(data, index);
+        first.sub(second).intoArray(data, index + STRIDE);
     }
 }

@@ -1,16 +1,18 @@
 package io.arimadb.model.summary;
 
-import static io.arimadb.model.summary.BatchedFft.LANE_COUNT;
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
 import static io.arimadb.model.summary.BatchedFft.STRIDE;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
+import org.hipparchus.util.MathArrays;
 
 /**
- * Computes {@code sum values[t] values[t - k]} over {@code t >= historyCount}, for each lag {@code 0 <= k < lagCount}.
- * Values before the array count as zero.
+ * Computes {@code sum w[t] w[t - k]} over the rows {@code t} of a chunk, for each lag {@code 0 <= k < lagCount}. One more
+ * element holds {@code sum w[t]}.
  */
 final class LaggedProducts {
     /** Up to this many rows, the direct sum is faster than the smallest batch of FFTs. */
@@ -20,54 +22,54 @@ final class LaggedProducts {
 
     private LaggedProducts() {}
 
-    static double[] compute(double[] values, int historyCount, int lagCount) {
-        return values.length - historyCount <= MAX_DIRECT_ROW_COUNT
-                ? computeDirectly(values, historyCount, lagCount)
-                : computeByFft(values, historyCount, lagCount);
+    static double[] compute(CenteredChunk chunk, int lagCount) {
+        if (chunk.getEndRow() <= MAX_DIRECT_ROW_COUNT) {
+            return computeDirectly(chunk, 0, lagCount);
+        }
+        return MathArrays.ebeAdd(
+                computeLanesByFft(chunk, lagCount),
+                computeDirectly(chunk, chunk.getLaneLength() * LANE_COUNT, lagCount));
     }
 
-    static double[] computeDirectly(double[] values, int historyCount, int lagCount) {
-        double[] products = new double[lagCount];
+    /** The definition, for the rows from {@code firstRow} on. */
+    static double[] computeDirectly(CenteredChunk chunk, int firstRow, int lagCount) {
+        double[] values = chunk.readRows(firstRow - lagCount, chunk.getEndRow());
+        double[] sums = new double[lagCount + 1];
         for (int lag = 0; lag < lagCount; lag++) {
-            int first = Math.max(historyCount, lag);
-            products[lag] = LagSequences.dot(values, first, values, first - lag, values.length - first);
+            sums[lag] = LagSequences.dot(values, lagCount, values, lagCount - lag, values.length - lagCount);
         }
-        return products;
+        sums[lagCount] = LagSequences.sum(values, lagCount, values.length);
+        return sums;
     }
 
     /**
      * Rader's method: correlates each zero-padded block with itself and its predecessor in the frequency domain, with
-     * one transform per block. The rows are cut into {@code STRIDE} consecutive streams, two per lane: the real part of
-     * a complex correlation is the sum of the correlations of the real and of the imaginary parts.
+     * one transform per block. The two halves of a lane are the real and the imaginary part: the real part of a complex
+     * correlation is the sum of the parts' correlations.
      */
-    static double[] computeByFft(double[] values, int historyCount, int lagCount) {
+    private static double[] computeLanesByFft(CenteredChunk chunk, int lagCount) {
         int blockLength = IntMath.ceilingPowerOfTwo(Math.max(lagCount, MIN_BLOCK_LENGTH));
-        int streamLength = Math.ceilDiv(values.length - historyCount, STRIDE * blockLength) * blockLength;
+        int halfLength = Math.ceilDiv(chunk.getLaneLength(), 2 * blockLength) * blockLength;
         BatchedFft fft = BatchedFft.forSize(2 * blockLength);
         double[] spectrum = new double[2 * blockLength * STRIDE];
         double[] current = new double[spectrum.length];
         double[] previous = new double[spectrum.length];
-        for (int offset = -blockLength; offset < streamLength; offset += blockLength) {
-            Arrays.fill(current, 0);
-            for (int stream = 0; stream < STRIDE; stream++) {
-                interleave(values, historyCount + stream * streamLength + offset, blockLength, stream, current);
-            }
+        double[] buffer = new double[blockLength * LANE_COUNT];
+        double valueSum = 0;
+        for (int step = -blockLength; step < halfLength; step += blockLength) {
+            chunk.readLanes(step, buffer, current, 0);
+            chunk.readLanes(step + halfLength, buffer, current, LANE_COUNT);
+            Arrays.fill(current, blockLength * STRIDE, current.length, 0);
             fft.transform(current);
-            if (offset >= 0) {
+            if (step >= 0) {
                 accumulateSpectrum(current, previous, spectrum);
+                valueSum += LagSequences.sum(current, 0, STRIDE);
             }
             double[] reusable = previous;
             previous = current;
             current = reusable;
         }
-        return invertSpectrum(fft, spectrum, current, lagCount);
-    }
-
-    private static void interleave(double[] values, int first, int count, int stream, double[] target) {
-        int end = Math.min(count, values.length - first);
-        for (int i = Math.max(-first, 0); i < end; i++) {
-            target[i * STRIDE + stream] = values[first + i];
-        }
+        return Doubles.concat(invertSpectrum(fft, spectrum, current, lagCount), new double[] {valueSum});
     }
 
     /** Adds {@code conj(current) (current + (-1)^frequency previous)}. Odd frequencies fill the second half. */

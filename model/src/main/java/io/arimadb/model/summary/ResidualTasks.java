@@ -44,11 +44,12 @@ public final class ResidualTasks {
         double[] chunkInput = input.chunkInput();
         double[] residuals =
                 computeResiduals(chunk, input, Arrays.copyOfRange(chunkInput, historyCount, chunkInput.length));
-        double[] values = Doubles.concat(
+        ChunkSummary summary = ChunkSummary.compute(
+                Arrays.copyOfRange(residuals, toChunkIndex(arguments[0], chunk, input), residuals.length),
                 Arrays.copyOf(chunkInput, historyCount),
-                Arrays.copyOfRange(residuals, toChunkIndex(arguments[0], chunk, input), residuals.length));
-        return new TaskResult(
-                ChunkSummary.compute(values, historyCount, lagCount).shiftTo(arguments[2]), List.of(new double[0]));
+                Differencing.NONE,
+                lagCount);
+        return new TaskResult(summary.shiftTo(arguments[2]), List.of(new double[0]));
     }
 
     private static ChunkTask wrapTask(ChunkTask planTask, int operation, double... arguments) {

@@ -86,7 +86,7 @@ public final class SeriesSummary {
                 rowCount,
                 differencing,
                 lagCount,
-                center -> sumRange(reader, differencing, lagCount, center, 0, rowCount - differencing.getLag()));
+                center -> sumRange(reader, differencing, lagCount, center, 0, rowCount));
     }
 
     /**
@@ -111,8 +111,7 @@ public final class SeriesSummary {
         double[] tail = differencing.apply(lastValues);
         double center =
                 (LagSequences.sum(head, 0, head.length) + LagSequences.sum(tail, 0, tail.length)) / (2 * head.length);
-        double[] sums =
-                whole ? ChunkSummary.compute(head.clone(), 0, lagCount).shiftTo(center) : sumProducts.apply(center);
+        double[] sums = whole ? ChunkSummary.compute(head, lagCount).shiftTo(center) : sumProducts.apply(center);
         return new SeriesSummary(rowCount, center, sums, head, tail, edgeValues);
     }
 
@@ -177,7 +176,7 @@ public final class SeriesSummary {
     private Decomposition decompose(int lagCount) {
         double[] edges = Doubles.concat(
                 Arrays.copyOf(head, lagCount), Arrays.copyOfRange(tail, tail.length - lagCount, tail.length));
-        double[] edgeSums = ChunkSummary.compute(edges.clone(), 0, lagCount).shiftTo(center);
+        double[] edgeSums = ChunkSummary.compute(edges, lagCount).shiftTo(center);
         double[] products = new double[lagCount];
         Arrays.setAll(products, lag -> sums[lag] - edgeSums[lag]);
         return new Decomposition(
@@ -185,14 +184,13 @@ public final class SeriesSummary {
                 new Interior(rowCount - edges.length, center, sums[getLagCount()] - edgeSums[lagCount], products));
     }
 
-    /** Sums the products of the differenced rows from {@code start} to {@code end} pairwise, to limit rounding. */
+    /** Sums the products of the rows from {@code start} to {@code end} pairwise, to limit rounding. */
     private static double[] sumRange(
             ValueReader reader, Differencing differencing, int lagCount, double center, long start, long end) {
         if (end - start <= MAX_SEQUENTIAL_BLOCK_ROWS) {
-            int historyCount = (int) Math.min(start, lagCount - 1);
-            double[] values =
-                    reader.readValues(start - historyCount, (int) (end - start) + historyCount + differencing.getLag());
-            return ChunkSummary.compute(differencing.apply(values), historyCount, lagCount)
+            int historyCount = (int) Math.min(start, lagCount - 1 + differencing.getLag());
+            double[] history = reader.readValues(start - historyCount, historyCount);
+            return ChunkSummary.compute(reader.readValues(start, (int) (end - start)), history, differencing, lagCount)
                     .shiftTo(center);
         }
         long middle = (start + end) / 2;

@@ -31,10 +31,7 @@ public final class SummaryTask {
         ChunkSummary summary = chunk.memoize(
                 new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),
                 ChunkSummary.class,
-                () -> ChunkSummary.compute(
-                        differencing.apply(Doubles.concat(input.history(), chunk.readValues(0, chunk.getRowCount()))),
-                        Math.max(input.history().length - differencing.getLag(), 0),
-                        lagCount));
+                () -> ChunkSummary.compute(chunk, input.history(), differencing, lagCount));
         return new TaskResult(summary.shiftTo(parameters[0]), List.of(new double[0]));
     }
 }

@@ -13,7 +13,6 @@ import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Random;
@@ -31,10 +30,12 @@ class SummaryTest {
             @ForAll @IntRange(min = 1, max = 20_000) int rowCount,
             @ForAll @IntRange(max = 1100) int historyCount,
             @ForAll @IntRange(min = 1, max = 1100) int lagCount) {
-        double[] values = simulateArma22(historyCount + rowCount, rowCount);
-        assertThat(LaggedProducts.computeByFft(values, historyCount, lagCount))
-                .containsExactly(
-                        LaggedProducts.computeDirectly(values, historyCount, lagCount), within(1e-13 * values.length));
+        CenteredChunk chunk = new CenteredChunk(
+                ChunkValues.copyOf(simulateArma22(rowCount, 1)),
+                simulateArma22(historyCount, 2),
+                new Differencing(List.of(1, 100)));
+        assertThat(LaggedProducts.compute(chunk, lagCount))
+                .containsExactly(LaggedProducts.computeDirectly(chunk, 0, lagCount), within(1e-13 * rowCount));
     }
 
     @ParameterizedTest
@@ -71,19 +72,14 @@ class SummaryTest {
     @Test
     void cachedChunkSummaryFollowsAChangeInThePrecedingChunk() {
         double[] suffix = simulateArma22(3000, 3);
-        ChunkValues sharedChunk = writeChunk(suffix);
+        ChunkValues sharedChunk = ChunkValues.copyOf(suffix);
         for (int seed = 4; seed <= 5; seed++) {
             double[] prefix = rescaleValues(simulateArma22(3000, seed), 1, seed);
-            SeriesSummary actual =
-                    SeriesSummary.of(new LocalSeries(List.of(writeChunk(prefix), sharedChunk)), Differencing.NONE, 64);
+            SeriesSummary actual = SeriesSummary.of(
+                    new LocalSeries(List.of(ChunkValues.copyOf(prefix), sharedChunk)), Differencing.NONE, 64);
             SeriesSummary expected =
                     SeriesSummary.of(MemorySegment.ofArray(Doubles.concat(prefix, suffix)), Differencing.NONE, 64);
             assertThat(actual.getAutocovariances(63)).containsExactly(expected.getAutocovariances(63), within(1e-12));
         }
-    }
-
-    private static ChunkValues writeChunk(double[] values) {
-        return ChunkValues.write(
-                values, values.length, Arena.ofAuto().allocate(ChunkValues.getByteSize(values.length), 64));
     }
 }
