@@ -2,6 +2,7 @@ package io.arimadb.sql.view;
 
 import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
+import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.sql.query.relation.RowType;
@@ -63,6 +64,17 @@ final class ClusterViews {
                             .mapToObj(index ->
                                     new Segment(worker, index, worker.segments().get(index)))));
 
+    private static final View<TableReplication> REPLICATION = new View<>(
+            "arimadb_replication",
+            new RowType<TableReplication>()
+                    .withColumn("table_name", PgType.TEXT, TableReplication::tableName)
+                    .withColumn("block_count", PgType.INT4, TableReplication::blockCount)
+                    .withColumn("stored_bytes", PgType.INT8, TableReplication::byteCount)
+                    .withColumn(
+                            "under_replicated_block_count", PgType.INT4, TableReplication::underReplicatedBlockCount)
+                    .withColumn("unavailable_block_count", PgType.INT4, TableReplication::unavailableBlockCount),
+            scope -> scope.getCoordinator().getMaintenance().getReplicationHealth().stream());
+
     private static final View<CoordinatorRow> COORDINATORS = new View<>(
             "arimadb_coordinators",
             new RowType<CoordinatorRow>()
@@ -77,7 +89,7 @@ final class ClusterViews {
                     .withColumn("commit_index", PgType.INT8, CoordinatorRow::commitIndex),
             scope -> scope.getCoordinator().getCoordinators().stream());
 
-    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS, WORKERS, SEGMENTS);
+    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
 
     private record Segment(WorkerStatus worker, int index, SegmentUsage usage) {}
 

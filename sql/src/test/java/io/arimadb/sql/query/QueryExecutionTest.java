@@ -143,6 +143,10 @@ class QueryExecutionTest extends SqlTestBase {
         execute("SELECT arima_generate('t', 100)");
         assertThat(queryRows("SELECT time_column, stored_row_count FROM arimadb_tables WHERE table_name = 't'"))
                 .containsExactly("ts|100");
+        assertThat(queryRows("SELECT block_count FROM arimadb_replication WHERE table_name = 't'"))
+                .containsExactly("1");
+        assertThat(queryRows("SELECT coordinator_id, is_self FROM arimadb_coordinators"))
+                .containsExactly("0|t");
 
         assertThat(
                         queryRows(
