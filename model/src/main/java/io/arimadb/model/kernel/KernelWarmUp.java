@@ -5,6 +5,7 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.summary.SummaryTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +35,8 @@ public final class KernelWarmUp {
 
     private static void runCommonSearch() {
         double[] values = new SplittableRandom(0).doubles(ROW_COUNT).toArray();
+        ChunkValues chunk = ChunkValues.copyOf(values);
+        SummaryTask.warmUpLoops(chunk);
         List<TaskInput> inputs = new ArrayList<>();
         for (Order order : OrderList.parse(COMMON_ORDERS)) {
             double[] coefficients = new double[order.getCoefficientCount()];
@@ -44,7 +47,6 @@ public final class KernelWarmUp {
             RecurrenceTask task = RecurrenceTask.of(recurrence, 3L * ROW_COUNT, Seeding.CHUNKS);
             inputs.add(new TaskInput(task.toChunkTask(), ROW_COUNT, values, new double[0]));
         }
-        ChunkValues chunk = ChunkValues.copyOf(values);
         for (int pass = 0; pass < PASS_COUNT; pass++) {
             ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
         }

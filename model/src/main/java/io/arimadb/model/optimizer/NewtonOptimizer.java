@@ -1,7 +1,6 @@
 package io.arimadb.model.optimizer;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Blocking;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.hipparchus.util.MathArrays;
@@ -87,9 +86,7 @@ public final class NewtonOptimizer {
 
     private boolean iterate(int maxStepCount) {
         while (model.isFinite() && stepCount < maxStepCount && radius >= MIN_RADIUS) {
-            if (Thread.currentThread().isInterrupted()) {
-                throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the fit was canceled");
-            }
+            Blocking.checkInterrupted();
             Step step = computeStep();
             double[] trialPoint = transform.clampToBox(MathArrays.ebeAdd(point, step.vector()));
             double predictedDecrease = -model.predictChange(MathArrays.ebeSubtract(trialPoint, point));

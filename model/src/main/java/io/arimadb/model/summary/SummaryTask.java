@@ -12,6 +12,8 @@ import java.util.List;
 
 /** The chunk task whose sums are {@link ChunkSummary#shiftTo}. Its parameters are the center, lag count and periods. */
 public final class SummaryTask {
+    private static final int WARM_UP_REPEAT_COUNT = 200;
+
     private record CacheKey(Differencing differencing, int lagCount, ImmutableDoubleArray history) {}
 
     private SummaryTask() {}
@@ -19,6 +21,14 @@ public final class SummaryTask {
     static ChunkTask create(Differencing differencing, int lagCount, double center) {
         double[] parameters = Doubles.concat(new double[] {center, lagCount}, Doubles.toArray(differencing.periods()));
         return new ChunkTask(ChunkOperations.SUMMARIZE, lagCount - 1 + differencing.getLag(), parameters);
+    }
+
+    /** Summarizes {@code chunk}, of some 40,000 rows, until the JIT compiler has vectorized the loops. */
+    public static void warmUpLoops(ChunkValues chunk) {
+        for (int i = 0; i < WARM_UP_REPEAT_COUNT; i++) {
+            int lagCount = SummaryObjective.MIN_LAG_COUNT << (i % 2);
+            ChunkSummary.compute(chunk, new double[i % 3 == 0 ? 0 : lagCount], new Differencing(List.of(1)), lagCount);
+        }
     }
 
     public static TaskResult execute(ChunkValues chunk, TaskInput input) {
