@@ -47,6 +47,18 @@ remain are the recurrence's own rounding, so a fixed tolerance cannot work. A si
 passes at every distance down to 1/N, with a mismatch of at most 8e-11. A triple root at 1 - 1e-4 stalled at 7e-3; closer
 to 1, rounding the coefficients moves a root outside the circle and the recurrence overflows.
 
+## Seasonal factors
+
+The first version corrected each MA factor by its own transfer and let further passes settle the coupling between
+factors. That was enough while the weekly coefficient was -0.85: `(2,0,1)(1,0,1)[48](0,1,1)[336]` on 1e9 rows of that model
+took 6 passes and 5.2 to 5.5 s in one process on 32 hardware threads. On the load-shaped series, whose weekly cycle is
+deterministic, the coefficient goes to -0.998, and an evaluation took 4 passes of several sweeps each.
+
+A transfer for the whole cascade needs polynomials of degree above 1,000. Instead the scan runs the filters without input
+over both ends of a range, for as long as the fast factors take to decay, and skips the middle. On 1e8 load-shaped rows,
+with 8 threads each, side by side on a loaded machine: 52 passes and 54 s before, 30 passes and 16 s after. The guess that
+this works for any one slow factor was wrong; a test showed that it must be the last in the cascade.
+
 ## Checking seeds without traffic
 
 Sending six state values out of each of 2,861 chunks for twelve fits is 1.6 MB a pass, and the start states double that.

@@ -22,6 +22,19 @@ public record BoundaryScan(List<double[]> startStates, double[] endState, Mismat
      */
     public static BoundaryScan scanStates(
             RecurrenceTask task, IntUnaryOperator rowCounts, List<double[]> assumedStates, List<double[]> endStates) {
+        BoundaryScan scan = scanStates(task, rowCounts, assumedStates, endStates, StateTransfer.BY_FACTOR);
+        // Coupling is expensive, and of no use to states that are already true.
+        return scan.mismatch().exceedsTolerance() && task.recurrence().getScanCount() > 1
+                ? scanStates(task, rowCounts, assumedStates, endStates, StateTransfer.COUPLED)
+                : scan;
+    }
+
+    private static BoundaryScan scanStates(
+            RecurrenceTask task,
+            IntUnaryOperator rowCounts,
+            List<double[]> assumedStates,
+            List<double[]> endStates,
+            StateTransfer transfer) {
         List<StateBlock> blocks = task.recurrence().getGraphs().exact().stateBlocks();
         double[] differences = new double[blocks.size()];
         double[] magnitudes = new double[blocks.size()];
@@ -31,14 +44,9 @@ public record BoundaryScan(List<double[]> startStates, double[] endState, Mismat
             double[] endState = endStates.get(range).clone();
             startStates.add(Arrays.copyOf(state, endState.length));
             double[] change = subtractState(startStates.getLast(), assumedStates.get(range));
-            int rowCount = rowCounts.applyAsInt(range);
+            transfer.correctEndState(task, change, rowCounts.applyAsInt(range), endState);
             for (int i = 0; i < blocks.size() && blocks.get(i).offset() < endState.length; i++) {
                 StateBlock block = blocks.get(i);
-                if (range > 0 && rowCount < task.decayLength()) {
-                    task.recurrence()
-                            .getTransfer(block.factorIndex())
-                            .propagateChange(block, change, rowCount, endState);
-                }
                 differences[i] = Math.max(differences[i], computeMaxNorm(change, block));
                 magnitudes[i] = Math.max(magnitudes[i], computeMaxNorm(endState, block));
             }

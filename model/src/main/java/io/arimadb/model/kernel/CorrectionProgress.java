@@ -12,6 +12,7 @@ public final class CorrectionProgress {
     private static final int MAX_REFINEMENT_COUNT = 6;
 
     private final int scanCount;
+    private final int maxPassCount;
     private int passCount;
     private double lowestRatio = Double.POSITIVE_INFINITY;
     private boolean isSettled;
@@ -19,7 +20,11 @@ public final class CorrectionProgress {
     /** Tracks passes over ranges of at least {@code minRowCount} rows. */
     public CorrectionProgress(RecurrenceTask task, int minRowCount) {
         // Each pass extends the rows that a state reflects by one range, even without a correction.
-        scanCount = (int) Math.min(task.recurrence().getScanCount(), Math.ceilDiv(task.decayLength(), minRowCount));
+        long laggingCount = Math.ceilDiv(task.decayLength(), minRowCount);
+        int levelCount = task.recurrence().getScanCount();
+        scanCount =
+                StateTransfer.canCouple(task.recurrence(), minRowCount) ? 1 : (int) Math.min(levelCount, laggingCount);
+        maxPassCount = 2 * levelCount + MAX_REFINEMENT_COUNT;
     }
 
     public void recordPass(Mismatch mismatch) {
@@ -43,6 +48,6 @@ public final class CorrectionProgress {
     }
 
     public boolean isExhausted() {
-        return passCount >= 2 * scanCount + MAX_REFINEMENT_COUNT;
+        return passCount >= maxPassCount;
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.model.kernel;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * The residual recurrence and its derivatives at fixed coefficients. Thread-safe.
@@ -23,6 +25,7 @@ public final class Recurrence {
     private final double[] weights;
     private final List<Integer> differenceLags;
     private final Map<Integer, FactorTransfer> transfers = new ConcurrentHashMap<>();
+    private final Supplier<long[]> factorDecayLengths = Suppliers.memoize(this::computeFactorDecayLengths);
 
     /** Creates the recurrence at {@code coefficients}, which have {@link Order}'s layout, with or without a mean. */
     public Recurrence(Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
@@ -53,11 +56,13 @@ public final class Recurrence {
 
     /** Returns a row count after which the state no longer depends on the start state. */
     public long computeDecayLength() {
-        return graphs.exact().stateBlocks().stream()
-                .map(StateBlock::factorIndex)
-                .distinct()
-                .mapToLong(factorIndex -> getTransfer(factorIndex).computeDecayLength())
-                .sum();
+        return Arrays.stream(factorDecayLengths.get()).sum();
+    }
+
+    /** Returns the decay length of all MA factors but the one with the longest period, which must exist. */
+    long getCouplingLength() {
+        long[] lengths = factorDecayLengths.get();
+        return Arrays.stream(lengths, 0, lengths.length - 1).sum();
     }
 
     RecurrenceShape getShape() {
@@ -93,6 +98,14 @@ public final class Recurrence {
             }
             sums[summand.sumIndex()] += value;
         }
+    }
+
+    private long[] computeFactorDecayLengths() {
+        return graphs.exact().stateBlocks().stream()
+                .map(StateBlock::factorIndex)
+                .distinct()
+                .mapToLong(factorIndex -> getTransfer(factorIndex).computeDecayLength())
+                .toArray();
     }
 
     private double computeArGain(int factorIndex) {

@@ -52,6 +52,12 @@ final class SignalBuffer {
         return stepIndexes[operand.signal()] - operand.lag() * laneCount;
     }
 
+    /** Gives the signal {@link Program#ONE} another constant value. */
+    void replaceOne(double value) {
+        windows[Program.ONE] = new double[MAX_TILE_LENGTH * laneCount];
+        Arrays.fill(windows[Program.ONE], value);
+    }
+
     double[][] getWindows() {
         return windows;
     }

@@ -7,6 +7,9 @@ import java.util.List;
 /** Runs a recurrence over the steps of one or more lanes, tile by tile. */
 final class Sweep {
 
+    /** Stands for zero, but keeps decaying signals out of the subnormal range, where some processors are very slow. */
+    private static final double NEGLIGIBLE_INPUT = 1e-250;
+
     private final Recurrence recurrence;
     private final FilterGraph graph;
     private final KernelKind kernelKind;
@@ -26,6 +29,15 @@ final class Sweep {
         tileLength = graph.getTileLength(laneCount);
         signals = new SignalBuffer(graph, laneCount);
         laneSums = new double[graph.sumKernels().program().products().size() * laneCount];
+    }
+
+    /** Returns a single lane whose signals follow from the start state alone. */
+    static Sweep createWithoutInput(Recurrence recurrence, FilterGraph graph) {
+        DifferencedRows.Source source = (_, count, target) -> Arrays.fill(target, 0, count, NEGLIGIBLE_INPUT);
+        Sweep sweep = new Sweep(
+                recurrence, graph, KernelKind.TIERED, new DifferencedRows(source, 1, Long.MAX_VALUE, List.of()));
+        sweep.signals.replaceOne(NEGLIGIBLE_INPUT);
+        return sweep;
     }
 
     long getStep() {

@@ -32,6 +32,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ChunkedObjectiveTest {
@@ -223,6 +224,20 @@ class ChunkedObjectiveTest {
                 series, Order.parse("(0,0,0)(0,0,1)[4096]"), FitOptions.DEFAULT, PassListener.NONE);
         assertThatThrownBy(() -> objective.evaluate(new double[] {0.5}, HESSIAN))
                 .hasMessageContainingAll("4000 chunks take 375 MiB", "raise chunk_rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 2", "4, 4", "2, 4"})
+    void slowFactorNeedsExtraPassesUnlessItHasTheLongestPeriod(int slowCoefficientIndex, int expectedPassCount) {
+        Order order = Order.parse("(2,0,1)(1,0,1)[4](0,1,1)[13]");
+        double[] coefficients = {0.6, 0.2, 0.3, 0.5, -0.6, -0.4, 0.01};
+        coefficients[slowCoefficientIndex] = -0.9999;
+        double[] values = generateNoise(160_007);
+        List<Double> mismatches = new ArrayList<>();
+        Objective objective = new ChunkedObjective(
+                LocalSeries.of(values, 4), order, FitOptions.DEFAULT, (_, mismatch) -> mismatches.add(mismatch));
+        assertClose(objective.evaluate(coefficients, HESSIAN), evaluateSequentially(values, order, coefficients), 1e-9);
+        assertThat(mismatches).hasSize(expectedPassCount);
     }
 
     private static List<Double> recordMismatches(ChunkedSeries series, FitOptions options, double[] coefficients) {

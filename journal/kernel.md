@@ -1,0 +1,61 @@
+# The kernel
+
+## Problem
+
+A warm search is one pass of twelve orders over 3e7 rows per core. Every order, seasonal ones included, must get a fast
+kernel from one definition, with identical bits at any vector width, on one-core workers where the JIT compiler competes
+with the work.
+
+All figures are from a shared 32-thread EPYC with AVX-512, while other builds ran. Equal runs differ by up to a factor of
+two, so they are best times unless stated.
+
+## Roofline
+
+In C, a 512-bit multiply-add takes 0.17 ns, with a latency of 1.4 ns, and one thread reads memory at 0.42 ns/row.
+ARMA(2,2) with its gradient is 13 multiply-adds, so the floor is 0.28 ns/row; hand-written C reached 0.32. The twelve
+orders need about 0.09 s for 3e7 rows, one read included.
+
+## Options
+
+The recurrence is a list of linear filters and products. In ns/row, in cache, on 8 lanes:
+
+| Kernel | (2,1,2) gradient | (3,1,2) Hessian | Double-seasonal Hessian |
+|---|---|---|---|
+| Scalar, one filter at a time (one lane) | 24 | 63 | 171 |
+| Scalar, generated loops (one lane) | 3.5 | 9.8 | 32 |
+| Vector API, one filter at a time | 4.8 | 16 | 30 |
+| Vector API, generated loops | 0.51 | 1.8 | 9.1 |
+| The same on AVX2 | 0.97 | 4.4 | 13 |
+
+One filter at a time is bound by latency: each step waits for the previous one's store and reload. Generated loops keep the
+state in registers and overlap all filters. Their price is compilation: 0.2 to 0.3 s of CPU per loop, during which they ran
+at up to 345 ns/row. So both are used. A shape starts on the generic loops, and a background thread calls the generated
+loop on zeros until it stops allocating, which shows that it is optimized. The sequential fit uses the scalar pair.
+
+There are 8 lanes rather than 16 or 32. More lanes would hide the generic loops' latency, but they multiply the seasonal
+state and shorten the distance over which it can decay.
+
+## What each change gained alone
+
+| Change | Measured on | Without | With |
+|---|---|---|---|
+| One shared read and differencing per tile | twelve orders, JMH mean on a saturated machine | 691 ms | 301 ms |
+| Seeded lanes (one sweep, not two) | the same run | 380 ms | 301 ms |
+| Tiles of 1,024 steps, not 256 | twelve orders, quiet machine | 190 ms | 138 ms |
+| Tiles of 512 steps, not 1,024 | twelve orders, saturated machine, 3 runs | 6.8-7.1 ns/row | 6.1-6.7 ns/row |
+| No window for signals that stay in registers | twelve orders | 208 ms | 190 ms |
+| Four partial sums in long filters | (64,1,64) gradient | 44-67 ns/row | 37-64 ns/row |
+| Lower compile thresholds for generated loops | CPU to compile 16 loops, 2 runs | 3.8, 4.5 s | 2.6, 2.8 s |
+
+## Tried and dropped
+
+- Copying tiles with the Vector API instead of `MemorySegment.copy`: 1.2-1.4 against 1.2-1.6 ns/row, within the noise.
+- Keeping the input's lags in registers: 6.6-6.8 against 6.8-7.1 ns/row for twelve orders.
+- Loops of 16, 26 or 44 registers instead of 32, and a higher `LoopUnrollLimit`: no consistent difference.
+- Windows aligned to cache lines: nothing for one-loop orders, 9.1 to 6.7 ns/row for the seasonal Hessian. Heap arrays
+  cannot be aligned reliably, and native windows were not built.
+- Compiling a loop on calls of at most 2 steps: 241 against 208 ms with 8 steps, probably because it is unrolled less.
+
+## Remaining headroom
+
+Polynomials of more than 12 coefficients stay on the generic loops: (64,1,64) takes 37 ns/row against a floor of 8.4.
