@@ -1,0 +1,50 @@
+# Repair, garbage collection and compaction
+
+## Problem
+
+Three background tasks remove data, while leaders change and messages arrive late. Deleting a needed replica is the one
+failure that nothing can repair, so the design started from the deletions. The alternatives below were rejected by
+reasoning, not built.
+
+## Deleting files
+
+| Option | Outcome |
+|---|---|
+| Send a delete when the catalog drops a replica | Rejected. Repair can put the replica back before the delete arrives, and a lost message leaks the file. |
+| Fence workers by leader epoch | Rejected. It does not stop a delayed delete from the same epoch. |
+| List, read the catalog linearizably, delete with a token that every copy invalidates | Unsafe. A deposed leader can list between the new leader's copy and its commit; its token is then valid and its read correct. |
+| The same, with a log record of the leader's epoch between the listing and the decision | Chosen. A later leader's copy must then come after the listing. |
+
+Two more cases added rules. A worker that takes over another's address would list blocks that all look surplus, so listings
+and deletes name the disk. And a surplus copy can be the last one after two disks are replaced, so it is deleted only while
+all replicas are available, and repair uses it as a source.
+
+A write can be acknowledged, lose its disk, and commit after the new disk was listed. So a restarted worker is listed again
+whenever a transaction closes that was open at that listing.
+
+A missing replica stays in the catalog and is restored in place, which keeps the placement groups intact. Followers
+therefore cannot tell health from the catalog, and would have called an empty disk healthy. The health view lists the
+workers itself.
+
+## Compaction
+
+Merging whenever 8 small blocks exist would rewrite the growing block after every 7 inserts. Requiring the largest source to
+be at most half of the result makes the rewrites per row logarithmic. The first process test expected fewer than 8 files and
+timed out: under this rule about 12 one-row blocks can stay beside a merged one, so its bound was raised to 16.
+
+A correction overlaps every block of a shuffled table. Counting the deleted rows exactly would cost a request for each
+block, so the fraction is estimated from key ranges. Skewed keys can defeat that estimate; the tombstone limit then rewrites
+the block only if deletions keep coming.
+
+## Measurements
+
+One run, with 1 coordinator and 3 workers on a shared 32-core machine with a load average of 36.
+
+| Case | Result |
+|---|---|
+| 3,010 one-row inserts in 50 s | Files on a worker, every 10 s: 362, 682, 820, 905, 752; then 54 and 4 after the inserts stop |
+| Empty disk on a worker with 101 blocks, 704 MiB | Restored 12.8 s after it rejoined |
+| Deleting 90% of a shuffled table of 1e8 rows | 704 MiB to 75 MiB on a worker in 28 s |
+
+Nothing was measured at 1,000 workers. There, periodic listings are limited to 20 per second, and each round scans the
+whole replica map a few times. Compaction writes one block at a time for the whole cluster.
