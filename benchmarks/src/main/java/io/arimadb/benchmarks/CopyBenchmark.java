@@ -23,7 +23,7 @@ import org.postgresql.copy.CopyManager;
 
 /** Measures rows per second through one COPY, from its start until its commit, on a local cluster with 3 replicas. */
 public final class CopyBenchmark {
-    private static final int DEFAULT_ROW_COUNT = 40_000_000;
+    private static final int DEFAULT_ROW_COUNT = 20_000_000;
     private static final int REPEAT_COUNT = 4;
     private static final int MESSAGE_BYTES = 64 << 10;
     private static final String COPY_OUT = "COPY readings TO STDOUT (FORMAT binary)";

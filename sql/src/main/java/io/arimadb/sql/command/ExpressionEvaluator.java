@@ -2,6 +2,8 @@ package io.arimadb.sql.command;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -54,6 +56,14 @@ final class ExpressionEvaluator {
         return new Plan(parameterTypes, null, parameters -> Result.ofTag(command.apply(new Values(parameters))));
     }
 
+    private static void checkSingleRow(boolean isValid) {
+        if (!isValid) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "set-returning functions are not supported in VALUES or DELETE; use INSERT ... SELECT");
+        }
+    }
+
     /** The values of the expressions in one execution. */
     final class Values {
         private final List<@Nullable Object> parameters;
@@ -63,11 +73,11 @@ final class ExpressionEvaluator {
             this.parameters = parameters;
             if (computedQuery != null) {
                 try (RowCursor cursor = computedQuery.execute(parameters, context)) {
-                    while (cursor.next()) {
-                        for (int index = 0; index < computedQuery.getColumns().size(); index++) {
-                            computedValues.add(cursor.getValue(index));
-                        }
+                    checkSingleRow(cursor.next());
+                    for (int index = 0; index < computedQuery.getColumns().size(); index++) {
+                        computedValues.add(cursor.getValue(index));
                     }
+                    checkSingleRow(!cursor.next());
                 }
             }
         }

@@ -15,7 +15,7 @@ public record Backend(
         ScheduledExecutorService timer,
         FairExecutor copyExecutor)
         implements AutoCloseable {
-    /** One session thread cannot read its socket fast enough to occupy more. */
+    /** This many threads parse faster than one session thread reads its socket. */
     private static final int MAX_COPY_THREAD_COUNT = 12;
 
     /** Takes ownership of {@code engine}. */

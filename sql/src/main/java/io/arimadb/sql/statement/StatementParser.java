@@ -60,12 +60,21 @@ public final class StatementParser {
         if (cursor.isAtAnyWord(UNSUPPORTED_COMMANDS)) {
             throw TokenCursor.createUnsupportedError(Ascii.toUpperCase(cursor.readIdentifier()));
         }
-        Statement statement = cursor.isAtQuery() ? cursor.readQuery(_ -> false) : parseCommand(cursor);
+        Statement statement = cursor.isAtQuery() ? parseQuery(cursor) : parseCommand(cursor);
         if (cursor.acceptWords("returning")) {
             throw TokenCursor.createUnsupportedError("RETURNING");
         }
         cursor.checkSyntax(cursor.isAtEnd());
         return statement;
+    }
+
+    private static Statement parseQuery(TokenCursor cursor) {
+        Statement query = cursor.readQuery(
+                token -> token.isWord("insert") && cursor.peekToken(1).isWord("into"));
+        if (!cursor.isAtEnd()) {
+            throw TokenCursor.createUnsupportedError("WITH before INSERT", "write INSERT INTO name WITH ... SELECT");
+        }
+        return query;
     }
 
     private static Statement parseCommand(TokenCursor cursor) {

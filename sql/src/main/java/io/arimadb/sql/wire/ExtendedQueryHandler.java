@@ -1,6 +1,7 @@
 package io.arimadb.sql.wire;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
@@ -44,6 +45,8 @@ record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter 
                     ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         Plan plan = session.planStatement(statements.getFirst(), declaredTypes);
+        Blocking.checkInterrupted(); // A cancellation during planning must stop the Execute that follows.
+
         session.getPreparedStatements()
                 .put(
                         name,

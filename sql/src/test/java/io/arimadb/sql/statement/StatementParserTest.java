@@ -71,6 +71,7 @@ class StatementParserTest {
             CREATE UNIQUE INDEX i ON t (a)                     | CREATE UNIQUE
             ALTER TABLE t ADD b int                            | ALTER TABLE
             INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING    | ON CONFLICT
+            WITH x AS (SELECT 1) INSERT INTO t TABLE x         | WITH before INSERT
             INSERT INTO t SELECT 1 RETURNING a                 | RETURNING
             DELETE FROM t WHERE a % 2 = 0                      | DELETE condition
             DELETE FROM t WHERE NOT a = 1                      | DELETE condition
