@@ -4,6 +4,7 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.coordinator.fit.CatalogFitService;
+import io.arimadb.coordinator.fit.EstimatorWarmUp;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.layout.SeriesProvider;
 import io.arimadb.coordinator.maintenance.Maintenance;
@@ -55,6 +56,7 @@ public final class Coordinator implements AutoCloseable {
                     epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, epoch),
                     config.fitWaitTimeout());
             services.add(fits.getRpcService());
+            closeActions.push(EstimatorWarmUp.schedule(catalog)::close);
 
             closeActions.push(RpcServer.start(config.bindHost(), config.rpcPort(), config.tls(), services)::close);
         } catch (RuntimeException e) {

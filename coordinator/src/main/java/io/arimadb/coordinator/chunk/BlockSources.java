@@ -59,6 +59,7 @@ public final class BlockSources {
     /**
      * Returns the sources from which one worker fetches {@code ranges}. It reads its own replica if it has one. Workers
      * differ in their choice of other replicas and in the group that they start with, which spreads the load.
+     * Neighbouring workers build neighbouring keys and choose alike, so a replica reads one contiguous part of a block.
      */
     List<BlockSource> listForReader(int readerId, KeyRangeSet ranges) {
         List<BlockSource> sources = new ArrayList<>();
@@ -67,7 +68,9 @@ public final class BlockSources {
                     .filter(entry -> ranges.overlaps(entry.block.keyRange()))
                     .toList();
             if (!overlapping.isEmpty()) {
-                int firstIndex = replicas.contains(readerId) ? replicas.indexOf(readerId) : readerId;
+                int firstIndex = replicas.contains(readerId)
+                        ? replicas.indexOf(readerId)
+                        : readerId * replicas.size() / workers.getLiveWorkers().size();
                 sources.add(addRelay(toMessage(orderReplicas(replicas, firstIndex), overlapping), readerId));
             }
         });

@@ -22,6 +22,9 @@ import java.util.function.Predicate;
 final class ChunkCopier {
     private static final int BATCH_ROWS = 1 << 19;
     private static final int BATCH_CHUNKS = 64;
+    private static final int LARGE_BUILD_ROWS = 1 << 25;
+    private static final int IDLE_ROUNDS = 4;
+    private static final int BUSY_ROUND_INTERVAL = 12;
     /** A second copy must not displace a first one. */
     private static final double MAX_MEMORY_SHARE = 0.9;
 
@@ -30,6 +33,9 @@ final class ChunkCopier {
     /** Guarded by the registry. */
     private final Set<Batch> runningBatches = new HashSet<>();
 
+    private long roundCount;
+    private long idleRoundCount;
+
     ChunkCopier(ChunkCluster cluster, ChunkRegistry registry) {
         this.cluster = cluster;
         this.registry = registry;
@@ -37,6 +43,9 @@ final class ChunkCopier {
 
     /** Returns this round's copies, which the caller must run. */
     List<Runnable> planCopies(WorkerSet workers) {
+        if (!isRoundDue()) {
+            return List.of();
+        }
         List<Integer> shuffledIds = new ArrayList<>(workers.getPlacementTargets());
         shuffledIds.removeIf(workerId -> !hasFreeMemory(workers.getStatus(workerId)));
         Collections.shuffle(shuffledIds);
@@ -78,6 +87,20 @@ final class ChunkCopier {
             runningBatches.addAll(batchesBySource.values());
         }
         return List.copyOf(batchesBySource.values());
+    }
+
+    /** Copies at full pace when no series is open, slowly during searches, and not during a large redistribution. */
+    private boolean isRoundDue() {
+        synchronized (registry) {
+            idleRoundCount =
+                    registry.getChunks().stream().anyMatch(chunk -> chunk.useCount > 0) ? 0 : idleRoundCount + 1;
+            long buildingRowCount = registry.getChunks().stream()
+                    .filter(chunk -> !chunk.buildsByWorker.isEmpty())
+                    .mapToLong(chunk -> chunk.storedRowCount)
+                    .sum();
+            roundCount = buildingRowCount > LARGE_BUILD_ROWS ? 1 : roundCount + 1;
+            return idleRoundCount >= IDLE_ROUNDS || roundCount % BUSY_ROUND_INTERVAL == 0;
+        }
     }
 
     private static boolean hasFreeMemory(WorkerStatus worker) {

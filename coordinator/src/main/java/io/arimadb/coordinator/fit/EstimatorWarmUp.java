@@ -1,0 +1,44 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.series.LocalSeries;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Has the JIT compile the optimizer before a search needs it. Followers do so too, which shortens a failover. */
+public final class EstimatorWarmUp {
+    /** A cluster with fewer blocks holds no long series, and its searches are quick without a warm-up. */
+    private static final int MIN_BLOCK_COUNT = 64;
+
+    private static final int ROW_COUNT = 20_000;
+    private static final int SEARCH_COUNT = 30;
+
+    private EstimatorWarmUp() {}
+
+    /** Runs a few seconds of background work, once, when the cluster has grown enough. */
+    public static Catalog.Registration schedule(Catalog catalog) {
+        AtomicBoolean isStarted = new AtomicBoolean();
+        return catalog.addChangeListener(state -> {
+            if (state.getAllReplicas().size() >= MIN_BLOCK_COUNT && !isStarted.getAndSet(true)) {
+                Thread.ofPlatform().name("warm-up").daemon().start(EstimatorWarmUp::runSearches);
+            }
+        });
+    }
+
+    private static void runSearches() {
+        double[] values = new double[ROW_COUNT];
+        new SeriesGenerator(new SeriesSpec(ROW_COUNT, List.of(0.6), 1, List.of(0.3), 0, 1, 0, false, false))
+                .generateValues(values, ROW_COUNT);
+        LocalSeries series = LocalSeries.of(values, 4);
+        for (int i = 0; i < SEARCH_COUNT; i++) {
+            OrderList.parse("(0..3,1,0..2)")
+                    .forEach(order -> Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE));
+        }
+    }
+}
