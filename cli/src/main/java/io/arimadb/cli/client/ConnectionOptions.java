@@ -45,7 +45,7 @@ public final class ConnectionOptions {
             description = "Default: PGUSER, or arimadb. The password comes from PGPASSWORD, PGPASSFILE or ~/.pgpass.")
     String user;
 
-    public Client connect() throws SQLException {
+    public Endpoint getEndpoint() {
         // The driver reads PGPASSFILE and ~/.pgpass itself.
         Map<String, String> properties = new HashMap<>(Map.of("user", user));
         PROPERTIES_BY_VARIABLE.forEach((variable, property) ->
@@ -55,8 +55,13 @@ public final class ConnectionOptions {
                                 hosts.get(index), ports.get(Math.min(index, ports.size() - 1)))
                         .toString())
                 .collect(joining(","));
+        return new Endpoint(addresses, properties);
+    }
+
+    public Client connect() throws SQLException {
+        Endpoint endpoint = getEndpoint();
         try {
-            Client client = new Client(new Endpoint(addresses, properties).connect());
+            Client client = new Client(endpoint.connect());
             // The driver would use this machine's zone, and results must not depend on that.
             client.executeUpdate("SET TimeZone = 'UTC'");
             return client;
@@ -65,7 +70,7 @@ public final class ConnectionOptions {
                     ? "\nSet PGPASSWORD or PGPASSFILE; a local cluster writes the file pgpass in its --data-dir."
                     : "";
             throw new SQLException(
-                    "cannot connect to %s as %s: %s%s".formatted(addresses, user, e.getMessage(), hint), e);
+                    "cannot connect to %s as %s: %s%s".formatted(endpoint.addresses(), user, e.getMessage(), hint), e);
         }
     }
 }

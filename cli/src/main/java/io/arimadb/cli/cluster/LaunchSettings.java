@@ -2,6 +2,7 @@ package io.arimadb.cli.cluster;
 
 import io.arimadb.cli.server.Machine;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How the processes of a local cluster are launched. The defaults use the whole machine. */
 public interface LaunchSettings {
@@ -18,10 +19,12 @@ public interface LaunchSettings {
     }
 
     /**
-     * Returns the port at which other nodes reach {@code node}'s RPC or Raft port, such as that of a proxy. It is called
-     * at each launch of any node, and must return the same port every time.
+     * Returns the port at which {@code source} reaches {@code node}'s RPC or Raft port, such as that of a proxy. It is
+     * called at each launch, and must return the same port every time.
+     *
+     * @param source null if {@code node} is a worker, which advertises one address to all nodes
      */
-    default int getAdvertisedPort(NodeSpec node, int boundPort) {
+    default int getAdvertisedPort(@Nullable NodeSpec source, NodeSpec node, int boundPort) {
         return boundPort;
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the command lines of a local cluster's processes.
@@ -27,7 +28,7 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
         command.add("--bind=" + LocalCluster.HOST);
         command.add("--rpc-port=" + node.rpcPort());
         command.add("--http-port=" + node.httpPort());
-        command.add("--coordinators=" + getCoordinatorAddresses(NodeSpec::rpcPort));
+        command.add("--coordinators=" + getCoordinatorAddresses(node, NodeSpec::rpcPort));
         command.addAll(node.role() == Role.COORDINATOR ? getCoordinatorOptions(node) : getWorkerOptions(node));
         if (temporary) {
             command.add("--parent-pid=" + ProcessHandle.current().pid());
@@ -54,14 +55,14 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
                 "--index=" + node.index(),
                 "--port=" + node.sqlPort(),
                 "--raft-port=" + node.raftPort(),
-                "--raft-addresses=" + getCoordinatorAddresses(NodeSpec::raftPort),
+                "--raft-addresses=" + getCoordinatorAddresses(node, NodeSpec::raftPort),
                 "--replication-factor=" + cluster.replicationFactor(),
                 "--password-file=" + passwordFile);
     }
 
     private List<String> getWorkerOptions(NodeSpec node) {
         return List.of(
-                "--advertise=" + getAdvertisedAddress(node, node.rpcPort()),
+                "--advertise=" + getAdvertisedAddress(null, node, node.rpcPort()),
                 "--segments=" + cluster.segmentsPerWorker(),
                 "--memory-budget=" + Machine.getChunkBudgetBytes(getProcessMemoryBytes()));
     }
@@ -72,13 +73,13 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
                 settings.getMemoryBytes() / cluster.nodes().size());
     }
 
-    private String getCoordinatorAddresses(ToIntFunction<NodeSpec> port) {
+    private String getCoordinatorAddresses(NodeSpec source, ToIntFunction<NodeSpec> port) {
         return cluster.getNodes(Role.COORDINATOR).stream()
-                .map(node -> getAdvertisedAddress(node, port.applyAsInt(node)))
+                .map(node -> getAdvertisedAddress(source, node, port.applyAsInt(node)))
                 .collect(joining(","));
     }
 
-    private String getAdvertisedAddress(NodeSpec node, int boundPort) {
-        return LocalCluster.HOST + ":" + settings.getAdvertisedPort(node, boundPort);
+    private String getAdvertisedAddress(@Nullable NodeSpec source, NodeSpec node, int boundPort) {
+        return LocalCluster.HOST + ":" + settings.getAdvertisedPort(source, node, boundPort);
     }
 }

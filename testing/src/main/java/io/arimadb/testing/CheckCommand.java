@@ -1,0 +1,94 @@
+package io.arimadb.testing;
+
+import io.arimadb.cli.Main;
+import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.testing.fault.FaultRun;
+import io.arimadb.testing.history.HistoryChecker;
+import io.arimadb.testing.history.Verdict;
+import io.arimadb.testing.history.Workload;
+import io.arimadb.testing.history.WorkloadOptions;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code bin/arimadb check}. */
+@Command(
+        name = "arimadb check",
+        description =
+                "Records what clients send and receive while nodes fail, and checks the record against docs/promises.md.",
+        mixinStandardHelpOptions = true,
+        sortOptions = false,
+        usageHelpWidth = 110)
+public final class CheckCommand implements Callable<Integer> {
+    @Option(names = "--seed", paramLabel = "N", description = "Seed of the first run (default: ${DEFAULT-VALUE}).")
+    long firstSeed = 1;
+
+    @Option(
+            names = "--runs",
+            paramLabel = "N",
+            description = "Runs, with consecutive seeds (default: ${DEFAULT-VALUE}).")
+    int runCount = 1;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Length of each workload (default: ${DEFAULT-VALUE}).")
+    int durationSeconds = 120;
+
+    @Option(
+            names = "--rows",
+            paramLabel = "N",
+            description = "Rows of the largest of five tables (default: ${DEFAULT-VALUE}).")
+    int rowCount = 20_000;
+
+    @Option(names = "--clients", paramLabel = "N", description = "Concurrent clients (default: ${DEFAULT-VALUE}).")
+    int clientCount = 8;
+
+    @Option(
+            names = "--connect",
+            description =
+                    "Check the running cluster at --host, and inject no faults. Without this option, each run starts a local cluster and injects faults into it.")
+    boolean connect;
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    public static void main(String[] arguments) {
+        System.exit(Main.createCommandLine(new CheckCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws SQLException, IOException {
+        if (runCount < 1) {
+            throw new InvalidInputException("--runs must be positive, but is %d", runCount);
+        }
+        for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
+            WorkloadOptions options =
+                    new WorkloadOptions(seed, Duration.ofSeconds(durationSeconds), rowCount, clientCount);
+            System.out.println("Seed " + seed);
+            Verdict verdict = connect ? checkRunningCluster(options) : FaultRun.checkLocalCluster(options);
+            System.out.println(verdict);
+            if (!verdict.violations().isEmpty()) {
+                return 1;
+            }
+        }
+        return 0;
+    }
+
+    private Verdict checkRunningCluster(WorkloadOptions options) throws SQLException {
+        // Reports a wrong address or password at once, where the workload would retry.
+        connection.connect().close();
+        try (Workload workload = new Workload(connection.getEndpoint(), options)) {
+            System.out.println(Instant.now() + " tables loaded; clients started");
+            workload.runClients();
+            System.out.println(Instant.now() + " clients stopped; checking");
+            return HistoryChecker.checkHistory(workload.finishHistory(), connection.getEndpoint());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.arimadb.testing.fault;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.testing.ProcessNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Damages the data directories of nodes that are down. */
+final class DiskFaults {
+    private DiskFaults() {}
+
+    static void saveBackup(ProcessNode node) throws IOException {
+        replaceDirectory(getBackupDirectory(node), node.getDataDirectory());
+    }
+
+    static boolean hasBackup(ProcessNode node) {
+        return Files.exists(getBackupDirectory(node));
+    }
+
+    static void restoreBackup(ProcessNode node) throws IOException {
+        replaceDirectory(node.getDataDirectory(), getBackupDirectory(node));
+    }
+
+    static void eraseDisk(ProcessNode node) throws IOException {
+        MoreFiles.deleteDirectoryContents(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** Flips a bit in, truncates or deletes about half of the files. */
+    static void corruptFiles(ProcessNode node, RandomGenerator random) throws IOException {
+        for (Path file : listPaths(node.getDataDirectory())) {
+            byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+            int usedLength = content.length;
+            // Logs are preallocated with zeros.
+            while (usedLength > 0 && content[usedLength - 1] == 0) {
+                usedLength--;
+            }
+            if (usedLength == 0 || random.nextBoolean()) {
+                continue;
+            }
+            int offset = random.nextInt(usedLength);
+            switch (random.nextInt(4)) {
+                case 0 -> Files.delete(file);
+                case 1 -> Files.write(file, Arrays.copyOf(content, offset));
+                default -> {
+                    content[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                    Files.write(file, content);
+                }
+            }
+        }
+    }
+
+    private static Path getBackupDirectory(ProcessNode node) {
+        return node.getDataDirectory().resolveSibling(node + ".backup");
+    }
+
+    private static void replaceDirectory(Path target, Path source) throws IOException {
+        if (Files.exists(target)) {
+            MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        for (Path path : listPaths(source)) {
+            Files.copy(path, target.resolve(source.relativize(path)));
+        }
+    }
+
+    private static List<Path> listPaths(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.sorted().toList();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.arimadb.testing.fault;
+
+import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.testing.TestLaunchSettings;
+import io.grpc.Server;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes all traffic between the nodes of a cluster through {@link RpcProxy} instances that obey one {@link
+ * NetworkFault}. Each node has its own proxy for each coordinator. A worker advertises one address to all nodes, so its
+ * proxy distinguishes connections but does not know their source nodes.
+ */
+final class Network extends TestLaunchSettings implements AutoCloseable {
+    private record Route(@Nullable NodeSpec source, int boundPort) {}
+
+    private final RpcChannels channels = new RpcChannels(null);
+    private final Map<Route, Server> proxies = new HashMap<>();
+    private volatile NetworkFault fault = NetworkFault.NONE;
+
+    void setFault(NetworkFault newFault) {
+        fault = newFault;
+    }
+
+    @Override
+    public synchronized void close() {
+        setFault(NetworkFault.NONE);
+        proxies.values().forEach(Server::shutdownNow);
+        channels.close();
+    }
+
+    @Override
+    public synchronized int getAdvertisedPort(@Nullable NodeSpec source, NodeSpec target, int boundPort) {
+        NodeAddress address = new NodeAddress(LocalCluster.HOST, boundPort);
+        return proxies.computeIfAbsent(
+                        new Route(source, boundPort),
+                        _ -> new RpcProxy(source, target, () -> channels.getChannel(address), () -> fault)
+                                .startServer())
+                .getPort();
+    }
+}

@@ -1,0 +1,34 @@
+package io.arimadb.testing.history;
+
+import java.util.List;
+import java.util.Set;
+
+/** One request of a client, with its reply. */
+sealed interface Event {
+    /** Returns the name of the table that the request concerns. Names are never reused. */
+    String table();
+
+    /** {@code interval} starts before the statement that commits. */
+    record Write(String table, Interval interval, Change change, Outcome outcome) implements Event {}
+
+    record Drop(String table, Interval interval, Outcome outcome) implements Event {}
+
+    /** A read of all rows, whose markers were {@code changeIds}. */
+    record Scan(String table, Interval interval, Set<Integer> changeIds, long rowCount, long checksum)
+            implements Event {}
+
+    /** {@code interval} spans all attempts up to the first reply. */
+    record Submission(String table, Interval interval, String requestId, long searchId, SearchSpec spec)
+            implements Event {}
+
+    /** The reply to a submission, a repeated submission, a wait or a query on {@code arima_fits}. */
+    record Poll(String table, Interval interval, String requestId, List<ObservedFit> fits) implements Event {}
+
+    /** A distinct row of {@code arima_iterations}. */
+    record Pass(String table, long fitId, long chunkCount, long rowCount) implements Event {}
+
+    record Failure(String table, Interval interval, String sqlState, String message) implements Event {}
+
+    /** An operation that did not succeed within the progress timeout. */
+    record Timeout(String table, String message) implements Event {}
+}

@@ -1,0 +1,32 @@
+package io.arimadb.testing.history;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/** The client's monotonic clock, in nanoseconds, before it sent a request and after it received the reply. */
+record Interval(long start, long end) {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final long ORIGIN_NANOS = System.nanoTime();
+    private static final Instant ORIGIN = Instant.now();
+
+    static long readClock() {
+        return System.nanoTime() - ORIGIN_NANOS;
+    }
+
+    static Interval measureFrom(long start) {
+        return new Interval(start, readClock());
+    }
+
+    /** Uses wall-clock times, for comparison with the servers' logs. */
+    @Override
+    public String toString() {
+        return "[" + formatTime(start) + ", " + formatTime(end) + "]";
+    }
+
+    private static String formatTime(long time) {
+        return time == NEVER
+                ? "never"
+                : ORIGIN.plusNanos(time).truncatedTo(ChronoUnit.MILLIS).toString();
+    }
+}

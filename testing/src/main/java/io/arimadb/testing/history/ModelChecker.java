@@ -1,0 +1,125 @@
+package io.arimadb.testing.history;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Doubles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that one snapshot, among those that real-time order allows, explains all fits of a search: within the tolerance
+ * of the sequential fit, and bit for bit by a run without faults.
+ */
+record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
+    private static final double MAX_RELATIVE_ERROR = 1e-6;
+
+    Optional<Violation> checkModels(CommitTimes commitTimes, Reference reference) {
+        Violation violation = Violation.Kind.WRONG_MODEL.createViolation(
+                "no possible snapshot has the row_count %s of %s",
+                fits.stream().map(fit -> fit.getCount("row_count")).toList(), search);
+        Iterator<Set<Integer>> snapshots =
+                commitTimes.listSnapshots(search.interval()).iterator();
+        while (snapshots.hasNext()) {
+            List<Change> changes = commitTimes.getChanges(snapshots.next());
+            long rowCount = countRows(changes);
+            if (fits.stream().anyMatch(fit -> fit.isComplete() && fit.getCount("row_count") != rowCount)) {
+                continue;
+            }
+            Rows rows = Rows.applyChanges(changes);
+            Readings.Series series = search.spec().selectSeries(rows);
+            Optional<String> difference = fits.stream()
+                    .flatMap(fit -> compareWithSequentialFit(fit, series).stream())
+                    .findFirst();
+            if (difference.isEmpty()) {
+                difference = compareBits(reference.runSearch(rows, search.spec()));
+                if (difference.isEmpty()) {
+                    return Optional.empty();
+                }
+                violation = Violation.Kind.NONDETERMINISTIC_MODEL.createViolation("%s; %s", difference.get(), search);
+            } else if (violation.kind() == Violation.Kind.WRONG_MODEL) {
+                violation = Violation.Kind.WRONG_MODEL.createViolation(
+                        "no possible snapshot explains %s; on the last one, %s", search, difference.get());
+            }
+        }
+        return Optional.of(violation);
+    }
+
+    /** Rejects most snapshots without building their rows. */
+    private long countRows(List<Change> changes) {
+        RangeSet<Long> keys = TreeRangeSet.create();
+        changes.stream().sorted(Comparator.comparingInt(Change::id)).forEach(change -> {
+            Range<Long> range = Range.closedOpen((long) change.firstKey(), (long) change.getEndKey());
+            if (change.kind() == Change.Kind.DELETE) {
+                keys.remove(range);
+            } else {
+                keys.add(range);
+            }
+        });
+        keys.remove(Range.lessThan(search.spec().firstKey()));
+        if (search.spec().onGap() == OnGap.INTERPOLATE && !keys.isEmpty()) {
+            keys.add(keys.span());
+        }
+        return keys.asRanges().stream()
+                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                .sum();
+    }
+
+    /** Returns a description of the difference. A fit may fail only where the sequential fit does. */
+    private Optional<String> compareWithSequentialFit(ObservedFit fit, Readings.Series series) {
+        FittedModel model;
+        try {
+            model = Estimator.fitSequential(
+                    MemorySegment.ofArray(series.values()),
+                    Order.parse(fit.model()),
+                    search.spec().getFitOptions());
+        } catch (ArimadbException e) {
+            return fit.isComplete()
+                    ? Optional.of("%s exists, but %s".formatted(fit, e.getMessage()))
+                    : Optional.empty();
+        }
+        double[] expected = Doubles.concat(
+                model.coefficients(), new double[] {model.getResidualVariance(), model.getLogLikelihood()});
+        double[] actual = fit.getEstimates();
+        boolean matches = fit.getCount("gap_count") == series.gapCount()
+                && actual.length == expected.length
+                && IntStream.range(0, actual.length)
+                        .allMatch(i -> Math.abs(actual[i] - expected[i]) <= MAX_RELATIVE_ERROR * Math.abs(expected[i]));
+        return matches
+                ? Optional.empty()
+                : Optional.of("%s has %s and %d gaps, but the sequential fit has %s and %d gaps"
+                        .formatted(
+                                fit,
+                                Arrays.toString(actual),
+                                fit.getCount("gap_count"),
+                                Arrays.toString(expected),
+                                series.gapCount()));
+    }
+
+    private Optional<String> compareBits(List<ObservedFit> referenceFits) {
+        for (ObservedFit fit : fits) {
+            List<Map<String, List<Double>>> expected = referenceFits.stream()
+                    .filter(other -> other.model().equals(fit.model()))
+                    .map(ObservedFit::columns)
+                    .toList();
+            if (!expected.equals(List.of(fit.columns()))) {
+                return Optional.of(
+                        "%s has %s, but the run without faults has %s".formatted(fit, fit.columns(), expected));
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,182 @@
+package io.arimadb.testing.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableSet;
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.common.Blocking;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
+
+/** One client's JDBC connection. After any error it reconnects, to a random coordinator. Not thread-safe. */
+final class SqlSession implements AutoCloseable {
+    /** Exceeds the longest outage that a run may contain, plus the recovery from it. */
+    static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(4);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final int COPY_BUFFER_LENGTH = 1 << 16;
+    /** A prime above any row count, so that its multiples permute the row indexes. */
+    private static final long SHUFFLE_STRIDE = 2_654_435_761L;
+
+    interface Request<T> {
+        T send() throws SQLException;
+    }
+
+    interface RowReader<T> {
+        T readRow(ResultSet row) throws SQLException;
+    }
+
+    private final Endpoint endpoint;
+    private final Consumer<Event> recorder;
+    private Duration timeout = PROGRESS_TIMEOUT;
+    private @Nullable Client client;
+
+    /** {@code recorder} receives every failure and progress timeout. */
+    SqlSession(Endpoint endpoint, Consumer<Event> recorder) {
+        Map<String, String> properties = new HashMap<>(endpoint.properties());
+        properties.putAll(Map.of("loadBalanceHosts", "true", "hostRecheckSeconds", "0", "socketTimeout", "20"));
+        this.endpoint = new Endpoint(endpoint.addresses(), properties);
+        this.recorder = recorder;
+    }
+
+    /** Makes one attempt, which fails if the server is silent for {@code socketTimeout}. */
+    <T> T sendOnce(String table, Duration socketTimeout, Request<T> request) throws SQLException {
+        long start = Interval.readClock();
+        timeout = socketTimeout;
+        try {
+            return request.send();
+        } catch (SQLException e) {
+            recorder.accept(new Event.Failure(
+                    table, Interval.measureFrom(start), SqlStates.getState(e), String.valueOf(e.getMessage())));
+            close();
+            throw e;
+        }
+    }
+
+    /** Retries an idempotent request. Returns empty after a permanent error or the progress timeout. */
+    <T> Optional<T> sendWithRetries(String table, Request<T> request) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
+            try {
+                return Optional.of(sendOnce(table, PROGRESS_TIMEOUT, request));
+            } catch (SQLException e) {
+                if (!SqlStates.isTransient(SqlStates.getState(e))) {
+                    return Optional.empty();
+                }
+                if (stopwatch.elapsed().compareTo(PROGRESS_TIMEOUT) >= 0) {
+                    recorder.accept(new Event.Timeout(table, Throwables.getStackTraceAsString(e)));
+                    return Optional.empty();
+                }
+                Blocking.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Returns whether the statement has a result set. */
+    boolean executeStatement(String sql) throws SQLException {
+        try (Statement statement = getClient().connection().createStatement()) {
+            return statement.execute(sql);
+        }
+    }
+
+    <T> List<T> executeQuery(String sql, RowReader<T> reader) throws SQLException {
+        try (Statement statement = getClient().connection().createStatement()) {
+            ResultSet rows = statement.executeQuery(sql);
+            List<T> result = new ArrayList<>();
+            while (rows.next()) {
+                result.add(reader.readRow(rows));
+            }
+            return result;
+        }
+    }
+
+    /** Creates and loads {@code table} in one transaction. */
+    void createTable(String table, Rows rows) throws SQLException {
+        executeStatement("BEGIN; CREATE TABLE " + table + " (ts bigint, value double precision)");
+        copyRows(table, rows);
+        executeStatement("COMMIT");
+    }
+
+    void insertRows(String table, Rows rows) throws SQLException {
+        executeStatement(IntStream.range(0, rows.getCount())
+                .mapToObj(rows::formatRow)
+                .collect(joining("),(", "INSERT INTO " + table + " VALUES (", ")")));
+    }
+
+    /** Sends the rows out of key order. */
+    void copyRows(String table, Rows rows) throws SQLException {
+        CopyIn copy = getClient().getCopyManager().copyIn("COPY " + table + " FROM STDIN (FORMAT csv, NULL 'NULL')");
+        StringBuilder buffer = new StringBuilder();
+        for (int index = 1; index <= rows.getCount(); index++) {
+            buffer.append(rows.formatRow((int) (index * SHUFFLE_STRIDE % rows.getCount())))
+                    .append('\n');
+            if (buffer.length() >= COPY_BUFFER_LENGTH || index == rows.getCount()) {
+                copy.writeToCopy(buffer.toString().getBytes(UTF_8), 0, buffer.length());
+                buffer.setLength(0);
+            }
+        }
+        copy.endCopy();
+    }
+
+    /** Reads all rows; {@code ordered} selects the query engine's ordered scan instead of the direct one. */
+    Event.Scan scanTable(String table, boolean ordered) throws SQLException {
+        CopyManager copyManager = getClient().getCopyManager();
+        long start = Interval.readClock();
+        String source = ordered ? "(SELECT * FROM " + table + " ORDER BY ts)" : table;
+        CopyOut copy = copyManager.copyOut("COPY " + source + " TO STDOUT (FORMAT csv)");
+        ImmutableSet.Builder<Integer> changeIds = ImmutableSet.builder();
+        long rowCount = 0;
+        long checksum = 0;
+        for (byte[] bytes = copy.readFromCopy(); bytes != null; bytes = copy.readFromCopy()) {
+            List<String> fields = Splitter.on(',').trimResults().splitToList(new String(bytes, UTF_8));
+            int key = Integer.parseInt(fields.getFirst());
+            checksum +=
+                    Rows.hashRow(key, fields.getLast().isEmpty() ? Double.NaN : Double.parseDouble(fields.getLast()));
+            rowCount++;
+            if (key < 0) {
+                changeIds.add(-key);
+            }
+        }
+        return new Event.Scan(table, Interval.measureFrom(start), changeIds.build(), rowCount, checksum);
+    }
+
+    /** Closes the socket without notice to the server. The session remains usable. */
+    @Override
+    public void close() {
+        try {
+            if (client != null) {
+                client.connection().abort(Runnable::run);
+            }
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot close the connection to " + endpoint, e);
+        } finally {
+            client = null;
+        }
+    }
+
+    private Client getClient() throws SQLException {
+        if (client == null) {
+            client = new Client(endpoint.connect());
+        }
+        client.connection().setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+        return client;
+    }
+}

@@ -1,0 +1,130 @@
+package io.arimadb.testing.history;
+
+import com.google.common.collect.Iterables;
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Concurrent clients that write, read, drop, submit and poll on tables of uneven size and popularity. */
+public final class Workload implements AutoCloseable {
+    private static final int TABLE_COUNT = 5;
+    private static final int RECENT_SEARCH_COUNT = 8;
+
+    private final Endpoint endpoint;
+    private final WorkloadOptions options;
+    private final SplittableRandom seeds;
+    private final TableNames names = new TableNames();
+    private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+    private final List<WorkloadTable> tables = new CopyOnWriteArrayList<>();
+    private final List<Event.Submission> searches = new CopyOnWriteArrayList<>();
+
+    /** Creates and loads the tables. */
+    public Workload(Endpoint endpoint, WorkloadOptions options) {
+        this.endpoint = endpoint;
+        this.options = options;
+        this.seeds = new SplittableRandom(options.seed());
+        try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {
+            for (int index = 0; index < TABLE_COUNT; index++) {
+                tables.add(client.createTable(names::createName, getRowCount(index))
+                        .orElseThrow(() -> new ArimadbException(
+                                ErrorCode.UNAVAILABLE, "cannot create a table: " + Iterables.getLast(events))));
+            }
+        }
+    }
+
+    /** Returns once the duration has passed and each client's last operation has ended. */
+    public void runClients() {
+        long deadline = Interval.readClock() + options.duration().toNanos();
+        // Each search and scan costs the checker time in proportion to its rows.
+        int maxDelayMillis = 100 + options.rowCount() / 2000;
+        List<SplittableRandom> generators =
+                Stream.generate(seeds::split).limit(options.clientCount()).toList();
+        Concurrently.applyToEach(generators, options.clientCount(), random -> {
+            try (WorkloadClient client = new WorkloadClient(endpoint, events::add, random)) {
+                while (Interval.readClock() < deadline) {
+                    runOperation(client, random);
+                    Blocking.sleep(Duration.ofMillis(random.nextInt(maxDelayMillis)));
+                }
+            }
+        });
+    }
+
+    /** Requires a commit, a search and a scan to succeed on every table, and every search to finish. */
+    public History finishHistory() {
+        try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {
+            runUntilTimeout(tables, client::commitChangeWithRetries);
+            runUntilTimeout(tables, table -> client.submitSearch(table).ifPresent(searches::add));
+            runUntilTimeout(
+                    new History(events)
+                            .getEvents(Event.Write.class).stream()
+                                    .map(Event::table)
+                                    .distinct()
+                                    .toList(),
+                    client::scanTableWithRetries);
+            runUntilTimeout(searches, client::readFinalState);
+        }
+        return new History(events);
+    }
+
+    /** Drops the tables and deletes the searches. */
+    @Override
+    public void close() {
+        names.deleteTablesAndSearches(endpoint);
+    }
+
+    /** After one progress timeout the run has failed, and more of them would only delay the report. */
+    private <T> void runUntilTimeout(List<T> items, Consumer<T> action) {
+        for (T item : items) {
+            if (events.stream().noneMatch(Event.Timeout.class::isInstance)) {
+                action.accept(item);
+            }
+        }
+    }
+
+    private void runOperation(WorkloadClient client, RandomGenerator random) {
+        // Each table is half as popular as the one before.
+        int index = Math.min(TABLE_COUNT - 1, Integer.numberOfTrailingZeros(random.nextInt()));
+        WorkloadTable table = tables.get(index);
+        int percentile = random.nextInt(100);
+        if (percentile < 45) {
+            client.writeChange(table);
+        } else if (percentile < 52) {
+            client.writeChange(table);
+            client.submitSearch(table).ifPresent(searches::add);
+        } else if (percentile < 55) {
+            client.submitSearch(table).ifPresent(searches::add);
+        } else if (percentile < 63) {
+            client.scanTable(table.getName());
+        } else if (percentile < 66 && index >= 2) {
+            replaceTable(client, index);
+        } else if (!searches.isEmpty()) {
+            int count = searches.size();
+            int firstIndex = random.nextInt(4) == 0 ? 0 : Math.max(0, count - RECENT_SEARCH_COUNT);
+            client.pollSearch(searches.get(random.nextInt(firstIndex, count)));
+        }
+    }
+
+    /** Drops the table while a search is running on it. */
+    private void replaceTable(WorkloadClient client, int index) {
+        client.createTable(names::createName, getRowCount(index)).ifPresent(replacement -> {
+            WorkloadTable table = tables.set(index, replacement);
+            client.scanTable(table.getName());
+            client.submitSearch(table).ifPresent(searches::add);
+            client.dropTable(table.getName());
+        });
+    }
+
+    private int getRowCount(int tableIndex) {
+        return Math.max(WorkloadOptions.MIN_ROW_COUNT, options.rowCount() >> tableIndex);
+    }
+}

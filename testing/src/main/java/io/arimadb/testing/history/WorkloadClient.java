@@ -1,0 +1,222 @@
+package io.arimadb.testing.history;
+
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.common.Blocking;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Sends single operations and records them. Not thread-safe. */
+final class WorkloadClient implements AutoCloseable {
+    /** Shorter than most faults, so that some outcomes stay unknown and the clients remain active during faults. */
+    private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+
+    private enum Ending {
+        AUTOCOMMIT,
+        COMMIT,
+        ROLLBACK,
+        DISCONNECT
+    }
+
+    private final Consumer<Event> recorder;
+    private final SqlSession session;
+    private final RandomGenerator random;
+
+    WorkloadClient(Endpoint endpoint, Consumer<Event> recorder, RandomGenerator random) {
+        this.recorder = recorder;
+        this.session = new SqlSession(endpoint, recorder);
+        this.random = random;
+    }
+
+    /** Uses a new name for each attempt, since an attempt that failed may still commit. */
+    Optional<WorkloadTable> createTable(Supplier<String> names, int rowCount) {
+        return session.sendWithRetries("", () -> {
+            WorkloadTable table = new WorkloadTable(names.get(), rowCount, random);
+            Change change = table.createInitialChange(random);
+            long start = Interval.readClock();
+            session.createTable(table.getName(), Rows.applyChanges(List.of(change)));
+            recordWrite(table, start, change, Outcome.ACKNOWLEDGED);
+            return table;
+        });
+    }
+
+    void dropTable(String table) {
+        long start = Interval.readClock();
+        Outcome outcome = Outcome.ACKNOWLEDGED;
+        try {
+            session.sendOnce(table, chooseTimeout(), () -> session.executeStatement("DROP TABLE " + table));
+        } catch (SQLException e) {
+            outcome = SqlStates.getCommitOutcome(e);
+        }
+        recorder.accept(new Event.Drop(table, Interval.measureFrom(start), outcome));
+    }
+
+    /** Makes one attempt, which one time in five aborts on purpose. */
+    void writeChange(WorkloadTable table) {
+        Ending ending = switch (random.nextInt(10)) {
+            case 0 -> Ending.ROLLBACK;
+            case 1 -> Ending.DISCONNECT;
+            case 2, 3, 4, 5 -> Ending.AUTOCOMMIT;
+            default -> Ending.COMMIT;
+        };
+        sendAndIgnoreFailure(table.getName(), () -> runTransaction(table, ending));
+    }
+
+    void commitChangeWithRetries(WorkloadTable table) {
+        while (session.sendWithRetries(table.getName(), () -> !runTransaction(table, Ending.COMMIT))
+                .orElse(false)) {
+            Thread.yield();
+        }
+    }
+
+    void scanTable(String table) {
+        sendAndIgnoreFailure(table, () -> recordEvent(session.scanTable(table, random.nextBoolean())));
+    }
+
+    void scanTableWithRetries(String table) {
+        session.sendWithRetries(table, () -> recordEvent(session.scanTable(table, false)));
+    }
+
+    /** Retries with one {@code request_id}. Returns empty if the table is gone. */
+    Optional<Event.Submission> submitSearch(WorkloadTable table) {
+        String name = table.getName();
+        String requestId = UUID.randomUUID().toString();
+        SearchSpec spec = table.createSearch(random);
+        SqlSession.Request<Event.Poll> request =
+                () -> readFits(name, requestId, spec.formatSubmission(name, requestId));
+        long start = Interval.readClock();
+        return sendAndIgnoreFailure(name, request)
+                .or(() -> session.sendWithRetries(name, request))
+                .map(reply -> recordEvent(new Event.Submission(
+                        name,
+                        Interval.measureFrom(start),
+                        requestId,
+                        reply.fits().getFirst().searchId(),
+                        spec)));
+    }
+
+    void pollSearch(Event.Submission search) {
+        String sql = switch (random.nextInt(6)) {
+            case 0 -> search.spec().formatSubmission(search.table(), search.requestId());
+            case 1 -> formatWait(search);
+            default -> "SELECT * FROM arima_fits WHERE search_id = " + search.searchId();
+        };
+        sendAndIgnoreFailure(search.table(), () -> readFits(search.table(), search.requestId(), sql));
+    }
+
+    /** Waits for the search, then reads every fit with its request id, and its passes. */
+    void readFinalState(Event.Submission search) {
+        String table = search.table();
+        session.sendWithRetries(table, () -> {
+            readFits(table, search.requestId(), formatWait(search));
+            readFits(
+                    table,
+                    search.requestId(),
+                    "SELECT * FROM arima_fits WHERE request_id = '" + search.requestId() + "'");
+            return session.executeQuery(
+                    "SELECT DISTINCT fit_id, chunks_merged, rows_merged FROM arima_iterations WHERE search_id = "
+                            + search.searchId(),
+                    row -> recordEvent(new Event.Pass(table, row.getLong(1), row.getLong(2), row.getLong(3))));
+        });
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    /** Returns false, and sends nothing, if the keys that it chose are locked. */
+    private boolean runTransaction(WorkloadTable table, Ending requestedEnding) throws SQLException {
+        Change change = table.createChange(random).orElse(null);
+        if (change == null) {
+            return false;
+        }
+        Ending ending = requestedEnding == Ending.AUTOCOMMIT && change.kind() != Change.Kind.APPEND
+                ? Ending.COMMIT
+                : requestedEnding;
+        Outcome outcome = Outcome.ABORTED;
+        boolean isCommitSent = ending == Ending.AUTOCOMMIT;
+        long commitStart = Interval.readClock();
+        try {
+            if (ending != Ending.AUTOCOMMIT) {
+                session.executeStatement("BEGIN");
+            }
+            sendStatements(table.getName(), change);
+            if (ending != Ending.AUTOCOMMIT) {
+                // Searches, faults and maintenance must also meet open transactions.
+                Blocking.sleep(Duration.ofMillis(random.nextInt(10) == 0 ? random.nextInt(1500) : 0));
+                commitStart = Interval.readClock();
+                isCommitSent = ending == Ending.COMMIT;
+                endTransaction(ending);
+            }
+            outcome = isCommitSent ? Outcome.ACKNOWLEDGED : Outcome.ABORTED;
+            return true;
+        } catch (SQLException e) {
+            outcome = isCommitSent ? SqlStates.getCommitOutcome(e) : Outcome.ABORTED;
+            throw e;
+        } finally {
+            recordWrite(table, commitStart, change, outcome);
+        }
+    }
+
+    private void sendStatements(String table, Change change) throws SQLException {
+        if (change.kind() != Change.Kind.APPEND) {
+            session.executeStatement("DELETE FROM %s WHERE ts BETWEEN %d AND %d"
+                    .formatted(table, change.firstKey(), change.getEndKey() - 1));
+        }
+        Rows rows = Rows.applyChanges(List.of(change));
+        if (random.nextBoolean()) {
+            session.insertRows(table, rows);
+        } else {
+            session.copyRows(table, rows);
+        }
+    }
+
+    private void endTransaction(Ending ending) throws SQLException {
+        if (ending == Ending.DISCONNECT) {
+            session.close();
+        } else {
+            session.executeStatement(ending.name());
+        }
+    }
+
+    private void recordWrite(WorkloadTable table, long commitStart, Change change, Outcome outcome) {
+        recorder.accept(new Event.Write(table.getName(), Interval.measureFrom(commitStart), change, outcome));
+        if (outcome != Outcome.UNKNOWN) {
+            table.unlockKeys(change);
+        }
+    }
+
+    private Event.Poll readFits(String table, String requestId, String sql) throws SQLException {
+        long start = Interval.readClock();
+        List<ObservedFit> fits = session.executeQuery(sql, ObservedFit::read);
+        return recordEvent(new Event.Poll(table, Interval.measureFrom(start), requestId, fits));
+    }
+
+    private <T extends Event> T recordEvent(T event) {
+        recorder.accept(event);
+        return event;
+    }
+
+    /** The session has recorded a failure, so the checker still sees it. */
+    private <T> Optional<T> sendAndIgnoreFailure(String table, SqlSession.Request<T> request) {
+        try {
+            return Optional.of(session.sendOnce(table, chooseTimeout(), request));
+        } catch (SQLException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Duration chooseTimeout() {
+        return random.nextInt(4) == 0 ? SqlSession.PROGRESS_TIMEOUT : SHORT_TIMEOUT;
+    }
+
+    private static String formatWait(Event.Submission search) {
+        return "SELECT * FROM arima_wait(" + search.searchId() + ")";
+    }
+}
