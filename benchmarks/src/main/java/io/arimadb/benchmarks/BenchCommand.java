@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks;
 
+import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.kernel.KernelCommand;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
-        subcommands = {SearchBenchmark.class, SequentialBenchmark.class, KernelCommand.class})
+        subcommands = {SearchBenchmark.class, SequentialBenchmark.class, AnalystsBenchmark.class, KernelCommand.class})
 public final class BenchCommand {
     private BenchCommand() {}
 

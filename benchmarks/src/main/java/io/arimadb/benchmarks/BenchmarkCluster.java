@@ -2,6 +2,7 @@ package io.arimadb.benchmarks;
 
 import com.google.common.base.Suppliers;
 import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
 import io.arimadb.testing.ProcessCluster;
@@ -32,5 +33,11 @@ public final class BenchmarkCluster {
         return usesRunningCluster
                 ? connectionOptions.connect().connection()
                 : localCluster.get().connect();
+    }
+
+    public Endpoint getEndpoint() {
+        return usesRunningCluster
+                ? connectionOptions.getEndpoint()
+                : localCluster.get().getEndpoint();
     }
 }

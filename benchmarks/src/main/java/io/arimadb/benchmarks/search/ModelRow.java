@@ -2,7 +2,6 @@ package io.arimadb.benchmarks.search;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.FittedModel;
-import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -14,17 +13,24 @@ import java.util.List;
  * @param estimates the non-seasonal AR and MA coefficients, then the log-likelihood
  */
 public record ModelRow(String model, long rowCount, List<Double> estimates) {
+    /** The promised agreement with the sequential fit. */
+    public static final double MAX_RELATIVE_ERROR = 1e-6;
+
     static ModelRow fromResultSet(ResultSet row) throws SQLException {
-        List<Double> estimates = new ArrayList<>();
-        for (String column : List.of("ar_params", "ma_params")) {
-            Array coefficients = row.getArray(column);
-            estimates.addAll(List.of((Double[]) coefficients.getArray()));
-        }
+        List<Double> estimates = concatenateArrays(row, "ar_params", "ma_params");
         estimates.add(row.getDouble("log_likelihood"));
         return new ModelRow(row.getString("model"), row.getLong("row_count"), estimates);
     }
 
-    static ModelRow fromModel(FittedModel model) {
+    static List<Double> concatenateArrays(ResultSet row, String... columns) throws SQLException {
+        List<Double> values = new ArrayList<>();
+        for (String column : columns) {
+            values.addAll(List.of((Double[]) row.getArray(column).getArray()));
+        }
+        return values;
+    }
+
+    public static ModelRow fromModel(FittedModel model) {
         return new ModelRow(
                 model.order().toString(),
                 model.rowCount(),

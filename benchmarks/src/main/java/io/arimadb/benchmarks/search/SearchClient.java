@@ -3,6 +3,7 @@ package io.arimadb.benchmarks.search;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.storage.KeyRangeSet;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,9 +16,17 @@ import java.util.stream.IntStream;
 
 /** What an analyst does with one generated table, over SQL. {@code table} is a plain identifier. */
 public record SearchClient(Connection connection, String table) {
-    /** @param seconds from submission until all models are durable and received */
+    /**
+     * @param seconds from submission until all models are durable and received
+     * @param standardErrors for each model, those of its non-seasonal AR and MA coefficients
+     */
     public record SearchResult(
-            double seconds, List<ModelRow> models, List<Integer> passCounts, long bytesRedistributed) {}
+            double seconds,
+            List<ModelRow> models,
+            List<List<Double>> standardErrors,
+            List<Integer> passCounts,
+            long bytesRedistributed,
+            long snapshotVersion) {}
 
     /** Replaces the table. */
     public void generateTable(SeriesSpec spec) throws SQLException {
@@ -45,7 +54,9 @@ public record SearchClient(Connection connection, String table) {
     public SearchResult runSearch(String orders) throws SQLException {
         List<ModelRow> models = new ArrayList<>();
         List<Integer> passCounts = new ArrayList<>();
+        List<List<Double>> standardErrors = new ArrayList<>();
         long bytesRedistributed = 0;
+        long snapshotVersion = 0;
         long startNanos = System.nanoTime();
         try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, 'value', ?)")) {
             statement.setString(1, table);
@@ -59,10 +70,12 @@ public record SearchClient(Connection connection, String table) {
                         rows.getString("model"),
                         rows.getString("error"));
                 models.add(ModelRow.fromResultSet(rows));
+                standardErrors.add(ModelRow.concatenateArrays(rows, "ar_std_errors", "ma_std_errors"));
+                snapshotVersion = rows.getLong("snapshot_version");
                 passCounts.add(rows.getInt("pass_count"));
                 bytesRedistributed = Math.max(bytesRedistributed, rows.getLong("bytes_redistributed"));
             }
-            return new SearchResult(seconds, models, passCounts, bytesRedistributed);
+            return new SearchResult(seconds, models, standardErrors, passCounts, bytesRedistributed, snapshotVersion);
         }
     }
 
@@ -91,6 +104,31 @@ public record SearchClient(Connection connection, String table) {
                     .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ";")));
         }
         execute(sql + "COMMIT");
+    }
+
+    /** Returns 0 if the table does not exist. */
+    public long countRows() throws SQLException {
+        boolean exists = queryLong("SELECT count(*) FROM arimadb_tables WHERE table_name = '%s'".formatted(table)) > 0;
+        return exists ? queryLong("SELECT count(*) FROM " + table) : 0;
+    }
+
+    /**
+     * Makes the next search cold without changing a row. One transaction inserts and deletes three keys outside the
+     * series, spaced so that {@link KeyRangeSet#coverKeys} logs the range between the first two as changed.
+     */
+    public void invalidateLayout(long rowCount) throws SQLException {
+        long bucketWidth = 2 * Long.highestOneBit(rowCount);
+        execute(("BEGIN; INSERT INTO %1$s VALUES (-1, 0), (%2$s, 0), (%3$s, 0);"
+                        + " DELETE FROM %1$s WHERE ts < 0 OR ts >= %2$s; COMMIT")
+                .formatted(table, bucketWidth, 128 * bucketWidth));
+    }
+
+    private long queryLong(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            ResultSet rows = statement.executeQuery(sql);
+            rows.next();
+            return rows.getLong(1);
+        }
     }
 
     private void execute(String sql) throws SQLException {

@@ -27,8 +27,6 @@ import picocli.CommandLine.Option;
 /** Regenerates a series in this process, at 8 bytes of memory a row, and fits it as {@code fit --sequential} does. */
 @Command(name = "sequential", description = "Times the sequential fit, and checks a cluster's models against it.")
 public final class SequentialBenchmark implements Callable<Integer> {
-    private static final double MAX_RELATIVE_ERROR = 1e-6;
-
     @Mixin
     private SeriesOptions series = new SeriesOptions();
 
@@ -69,7 +67,7 @@ public final class SequentialBenchmark implements Callable<Integer> {
                 .collect(MoreCollectors.onlyElement());
         double error = model.computeRelativeError(reference);
         System.out.printf("%s: relative error %.1e%n", model.model(), error);
-        checkState(error <= MAX_RELATIVE_ERROR, "%s differs from the sequential fit %s", model, reference);
+        checkState(error <= ModelRow.MAX_RELATIVE_ERROR, "%s differs from the sequential fit %s", model, reference);
     }
 
     private static MemorySegment generateValues(SeriesSpec spec, Arena arena) {

@@ -1,0 +1,130 @@
+package io.arimadb.benchmarks.analysts;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ContiguousSet;
+import io.arimadb.benchmarks.BenchmarkCluster;
+import io.arimadb.benchmarks.Measurements;
+import io.arimadb.benchmarks.Tasks;
+import io.arimadb.benchmarks.analysts.Traffic.Scenario;
+import io.arimadb.benchmarks.search.SearchClient;
+import io.arimadb.cli.client.Client;
+import io.arimadb.common.Blocking;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Forty analysts on forty series. The tables stay in the cluster for the next invocation. */
+@Command(
+        name = "analysts",
+        description = "Drives concurrent searches and writes in an open loop, and checks the answers.")
+public final class AnalystsBenchmark implements Callable<Integer> {
+    private static final int SETUP_CONCURRENCY = 8;
+
+    private final AnswerChecker checker = new AnswerChecker();
+    private final Measurements writeWaits = new Measurements();
+
+    @Mixin
+    private BenchmarkCluster cluster = new BenchmarkCluster();
+
+    @Mixin
+    private Traffic traffic = new Traffic();
+
+    @Option(names = "--scale", description = "Multiplies the row counts, 8e9 in all. Labels keep the unscaled sizes.")
+    private double scale = 1;
+
+    @Option(names = "--runs", description = "The number of runs, each with new traffic.")
+    private int runCount = 3;
+
+    @Option(names = "--seed", description = "Seed of the first run's traffic.")
+    private long seed = 1;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_SECONDS",
+            split = ",",
+            description = "The earliest start of each run, so that a fault can be scheduled from outside.")
+    private long[] startEpochSeconds = {};
+
+    private int failureCount;
+
+    /** Returns 1 if a request failed or an answer is wrong. */
+    @Override
+    public Integer call() throws SQLException {
+        List<TrackedSeries> series = Tasks.mapConcurrently(
+                ContiguousSet.closedOpen(0, SeriesDefinition.COUNT).asList(), SETUP_CONCURRENCY, this::prepareSeries);
+        List<Analyst> analysts = Tasks.mapConcurrently(
+                ContiguousSet.closedOpen(0, Analyst.COUNT).asList(),
+                SETUP_CONCURRENCY,
+                index -> Analyst.createUser(cluster.getEndpoint(), index));
+        SearchReport report = new SearchReport(traffic);
+        for (int runIndex = 0; runIndex < runCount; runIndex++) {
+            List<CompletedSearch> searches = executeRun(runIndex, analysts, series);
+            report.printRun(searches);
+            checker.checkSearches(searches);
+        }
+        printTotals(report);
+        try (Client administrator = new Client(cluster.connect())) {
+            for (Analyst analyst : analysts) {
+                analyst.dropUser(administrator);
+            }
+        }
+        return failureCount == 0 && checker.getViolations().isEmpty() ? 0 : 1;
+    }
+
+    /** Lays the series out with an order that no analyst searches. */
+    private TrackedSeries prepareSeries(int index) throws SQLException {
+        SeriesDefinition definition = new SeriesDefinition(index, scale);
+        try (Connection connection = cluster.connect()) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            SearchClient client = new SearchClient(connection, definition.getTableName());
+            TrackedSeries series = TrackedSeries.prepareTable(definition, client);
+            client.runSearch("(9,1,0)");
+            System.err.printf("prepared %s, %,d rows, in %s%n", client.table(), series.getRowCount(0), stopwatch);
+            return series;
+        }
+    }
+
+    private List<CompletedSearch> executeRun(int runIndex, List<Analyst> analysts, List<TrackedSeries> series)
+            throws SQLException {
+        try (ConnectionPool writerConnections = new ConnectionPool(cluster.getEndpoint(), SETUP_CONCURRENCY)) {
+            OpenLoopRun run = new OpenLoopRun(writerConnections, writeWaits);
+            traffic.scheduleRequests(run, analysts, series, new SplittableRandom(seed + runIndex));
+            if (traffic.scenario != Scenario.BURST) {
+                invalidateLayout(series.getFirst());
+            }
+            if (runIndex < startEpochSeconds.length) {
+                Blocking.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(startEpochSeconds[runIndex])));
+            }
+            System.out.printf(
+                    "%nrun %d starts at %d%n", runIndex + 1, Instant.now().getEpochSecond());
+            run.executeSchedule();
+            run.getFailures().forEach(failure -> System.out.println("failed: " + failure));
+            failureCount += run.getFailures().size();
+            return run.getSearches();
+        }
+    }
+
+    private void invalidateLayout(TrackedSeries series) throws SQLException {
+        try (Connection connection = cluster.connect()) {
+            new SearchClient(connection, series.getDefinition().getTableName())
+                    .invalidateLayout(series.getRowCount(series.getStartedWriteCount()));
+        }
+    }
+
+    private void printTotals(SearchReport report) {
+        checker.getViolations().forEach(System.out::println);
+        System.out.printf("%nall %d runs at scale %s%n", runCount, scale);
+        report.printTotals();
+        writeWaits.printSummary();
+        System.out.printf(
+                "%nchecked %s%n%d failed requests, %d failed checks%n",
+                checker.getCheckCounts(), failureCount, checker.getViolations().size());
+    }
+}
