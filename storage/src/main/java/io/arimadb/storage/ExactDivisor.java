@@ -9,7 +9,7 @@ import com.google.common.math.LongMath;
  * @param inverse the inverse of the odd part of {@code value}, modulo 2^64
  */
 public record ExactDivisor(long value, int shift, long inverse) {
-    private static ExactDivisor of(long value) {
+    static ExactDivisor of(long value) {
         int shift = Long.numberOfTrailingZeros(value);
         long oddPart = value >>> shift;
         long inverse = oddPart;
@@ -53,6 +53,11 @@ public record ExactDivisor(long value, int shift, long inverse) {
         return of(Long.lowestOneBit(bitUnion));
     }
 
+    /** Returns the quotient of a multiple. Any other dividend gives an unsigned result above (2^64 - 1) / value. */
+    long divide(long dividend) {
+        return Long.rotateRight(dividend * inverse, shift);
+    }
+
     private void divideAll(long[] values, int count) {
         for (int index = 0; index < count; index++) {
             values[index] = (values[index] >>> shift) * inverse;
@@ -63,7 +68,7 @@ public record ExactDivisor(long value, int shift, long inverse) {
     private int skipMultiples(long[] values, int startIndex, int count) {
         long maxQuotient = Long.MAX_VALUE / value;
         for (int index = startIndex; index < count; index++) {
-            long quotient = Long.rotateRight(values[index] * inverse, shift);
+            long quotient = divide(values[index]);
             if ((quotient | (maxQuotient - quotient)) < 0) {
                 return index;
             }

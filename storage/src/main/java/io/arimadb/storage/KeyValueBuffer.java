@@ -42,6 +42,13 @@ public final class KeyValueBuffer {
         values[size++] = value;
     }
 
+    public void appendAll(KeyValueBuffer other) {
+        reserve(other.size);
+        System.arraycopy(other.keys, 0, keys, size, other.size);
+        System.arraycopy(other.values, 0, values, size, other.size);
+        size += other.size;
+    }
+
     /** Ensures capacity for {@code count} more pairs. */
     public void reserve(int count) {
         if (count > keys.length - size) {

@@ -2,12 +2,16 @@ package io.arimadb.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -40,6 +44,61 @@ class KeyValueSorterTest {
                 case RANDOM -> random.nextLong();
             };
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void gridSorterKeepsEveryNonNullPair(KeyDistribution distribution) {
+        Random random = new Random(2);
+        GridSorter sorter = new GridSorter();
+        double[] specialValues = {KeyValueBuffer.NULL_VALUE, Double.NaN, Double.NEGATIVE_INFINITY};
+        for (int count : new int[] {1, 3, 3000, 64, 65, 300}) {
+            long[] keys = IntStream.range(0, count)
+                    .mapToLong(index -> distribution.createKey(index, random))
+                    .toArray();
+            Collections.shuffle(Longs.asList(keys), random);
+            sorter.reset(new KeyRange(Longs.min(keys), Longs.max(keys)), count);
+            Multiset<Map.Entry<Long, Double>> expected = HashMultiset.create();
+            for (long key : keys) {
+                double value = random.nextInt(20) == 0 ? specialValues[random.nextInt(3)] : random.nextDouble();
+                addPair(sorter, key, value);
+                expected.add(Map.entry(key, value), KeyValueBuffer.isNull(value) ? 0 : 1);
+            }
+
+            KeyValueBuffer pairs = sorter.mergePairs();
+
+            Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
+            IntStream.range(0, pairs.size())
+                    .forEach(index -> actual.add(Map.entry(pairs.getKeys()[index], pairs.getValues()[index])));
+            assertThat(actual).isEqualTo(expected);
+            assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size())).isSorted();
+        }
+    }
+
+    @Test
+    void gridIsFullWithoutGapsAndDuplicates() {
+        GridSorter sorter = new GridSorter();
+        sorter.reset(new KeyRange(-1000, -1), 102);
+        IntStream.range(1, 100).forEach(index -> addPair(sorter, -993 + 10L * index, index));
+        addPair(sorter, -993, KeyValueBuffer.NULL_VALUE);
+        assertThat(sorter.isFull()).isFalse();
+
+        addPair(sorter, -993, 0);
+        assertThat(sorter.isFull()).isTrue();
+        GridSorter.FullGrid grid = sorter.getFullGrid();
+        assertThat(grid.firstKey()).isEqualTo(-993);
+        assertThat(grid.keyStep()).isEqualTo(10);
+        assertThat(Arrays.copyOf(grid.values(), grid.count()))
+                .isEqualTo(IntStream.range(0, 100).asDoubleStream().toArray());
+
+        addPair(sorter, -3, 1);
+        assertThat(sorter.isFull()).isFalse();
+    }
+
+    private static void addPair(GridSorter sorter, long key, double value) {
+        KeyValueBuffer pair = new KeyValueBuffer();
+        pair.append(key, value);
+        sorter.addPairs(pair);
     }
 
     @ParameterizedTest

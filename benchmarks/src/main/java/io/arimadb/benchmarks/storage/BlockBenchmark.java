@@ -3,14 +3,13 @@ package io.arimadb.benchmarks.storage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.BlockReader;
+import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
-import io.arimadb.storage.codec.KeyValueCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,9 +28,8 @@ public class BlockBenchmark extends RowBenchmark {
     @Param({"10", "3000"})
     public int blockCount;
 
-    private final KeyValueCodec codec = new KeyValueCodec();
+    private final SliceDecoder decoder = new SliceDecoder();
     private final BlockReader reader = new BlockReader();
-    private final KeyValueBuffer pairs = new KeyValueBuffer();
     private final ByteWriter encodedSlices = new ByteWriter();
     private final List<KeyRange> sortedRanges = new ArrayList<>();
     private final List<KeyRange> shuffledRanges = new ArrayList<>();
@@ -51,8 +49,7 @@ public class BlockBenchmark extends RowBenchmark {
         Collections.shuffle(shuffledRanges, new Random(1));
         double rowCount = rows.getRowCount();
         System.out.printf(
-                "bytes/row: %.2f stored, %.2f sent%n",
-                block.getByteCount() / rowCount, readAndEncodeSlices() / rowCount);
+                "bytes/row: %.2f stored, %.2f sent%n", block.getByteCount() / rowCount, writeSlices() / rowCount);
     }
 
     @Benchmark
@@ -68,17 +65,9 @@ public class BlockBenchmark extends RowBenchmark {
     }
 
     @Benchmark
-    public void readSlices() {
-        shuffledRanges.forEach(this::readSlice);
-    }
-
-    @Benchmark
-    public int readAndEncodeSlices() {
+    public int writeSlices() {
         encodedSlices.clear();
-        for (KeyRange range : shuffledRanges) {
-            readSlice(range);
-            codec.encode(pairs, 0, pairs.size(), encodedSlices);
-        }
+        shuffledRanges.forEach(range -> reader.writeSlices(block, 1, range, KeyRangeSet.EMPTY, encodedSlices));
         return encodedSlices.size();
     }
 
@@ -86,13 +75,7 @@ public class BlockBenchmark extends RowBenchmark {
     public void decodeSlices() {
         ByteReader input = new ByteReader(encodedSlices.getBytes(), 0, encodedSlices.size());
         while (input.hasRemaining()) {
-            pairs.clear();
-            codec.decode(input, pairs);
+            decoder.decodeSlice(input);
         }
-    }
-
-    private void readSlice(KeyRange range) {
-        pairs.clear();
-        reader.readPairs(block, 1, range, KeyRangeSet.EMPTY, pairs);
     }
 }

@@ -1,5 +1,6 @@
 package io.arimadb.storage.block;
 
+import static io.arimadb.storage.codec.PageCodec.PADDING_BYTES;
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
@@ -112,9 +113,9 @@ public final class Block {
         return Math.min(PAGE_ROW_COUNT, getRowCount() - pageIndex * PAGE_ROW_COUNT);
     }
 
-    /** Returns {@code buffer} if a page fits in it, or else a larger array. */
+    /** Returns {@code buffer} if a page and its padding fit in it, or else a larger array. */
     byte[] ensurePageCapacity(int columnIndex, int pageIndex, byte[] buffer) {
-        int size = getPageOffset(columnIndex, pageIndex + 1) - getPageOffset(columnIndex, pageIndex);
+        int size = getPageOffset(columnIndex, pageIndex + 1) - getPageOffset(columnIndex, pageIndex) + PADDING_BYTES;
         return size <= buffer.length ? buffer : new byte[size + size / 2];
     }
 

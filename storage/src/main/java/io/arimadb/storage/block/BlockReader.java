@@ -7,9 +7,9 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +26,9 @@ public final class BlockReader {
     private static final int CACHED_KEY_PAGE_COUNT = 8;
 
     private final PageCodec pageCodec = new PageCodec();
-    private final KeyPage[] keyPages =
-            Stream.generate(KeyPage::new).limit(CACHED_KEY_PAGE_COUNT).toArray(KeyPage[]::new);
-    private final double[] pageValues = new double[PAGE_ROW_COUNT];
-    private byte[] pageBytes = {};
+    private final CachedPage[] keyPages =
+            Stream.generate(CachedPage::new).limit(CACHED_KEY_PAGE_COUNT).toArray(CachedPage[]::new);
+    private final CachedPage valuePage = new CachedPage();
 
     /** Returns the number of visible rows. Calls for many ranges of one block are cheapest in ascending order. */
     public int countRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
@@ -50,18 +49,19 @@ public final class BlockReader {
         return rowRanges;
     }
 
-    /** Appends the visible rows' keys and their values in a numeric column to {@code output}, in key order. */
-    public void readPairs(
-            Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, KeyValueBuffer output) {
+    /** Appends the visible rows' keys and their values in a numeric column to {@code output}, for {@link SliceDecoder}. */
+    public void writeSlices(
+            Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, ByteWriter output) {
         ColumnType type = block.getColumnTypes().get(valueColumnIndex);
         checkArgument(type.isNumeric(), "column %s has the non-numeric type %s", valueColumnIndex, type);
         forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
-            pageCodec.decodeNumbers(
-                    loadPage(block, valueColumnIndex, pageIndex), type, block.getPageRowCount(pageIndex), pageValues);
-            int outputOffset = output.size();
-            output.resize(outputOffset + count);
-            System.arraycopy(getPageKeys(block, pageIndex), offset, output.getKeys(), outputOffset, count);
-            System.arraycopy(pageValues, offset, output.getValues(), outputOffset, count);
+            int pageRowCount = block.getPageRowCount(pageIndex);
+            output.writeByte(count - 1);
+            output.writeByte(type.isFloatingPoint() ? 1 : 0);
+            pageCodec.slicePage(
+                    getKeyPage(block, pageIndex).getPayload(), ColumnType.BIGINT, pageRowCount, offset, count, output);
+            pageCodec.slicePage(
+                    loadPage(block, valueColumnIndex, pageIndex), type, pageRowCount, offset, count, output);
         });
     }
 
@@ -107,20 +107,20 @@ public final class BlockReader {
     }
 
     private long[] getPageKeys(Block block, int pageIndex) {
-        KeyPage page = keyPages[pageIndex % CACHED_KEY_PAGE_COUNT];
-        if (!block.equals(page.block) || page.pageIndex != pageIndex) {
-            page.block = null;
-            pageCodec.decodeKeys(
-                    loadPage(block, block.getKeyColumnIndex(), pageIndex), block.getPageRowCount(pageIndex), page.keys);
-            page.block = block;
-            page.pageIndex = pageIndex;
+        CachedPage page = getKeyPage(block, pageIndex);
+        if (!page.hasKeys) {
+            pageCodec.decodeKeys(page.getPayload(), block.getPageRowCount(pageIndex), page.keys);
+            page.hasKeys = true;
         }
         return page.keys;
     }
 
+    private CachedPage getKeyPage(Block block, int pageIndex) {
+        return keyPages[pageIndex % CACHED_KEY_PAGE_COUNT].load(block, block.getKeyColumnIndex(), pageIndex);
+    }
+
     private ByteReader loadPage(Block block, int columnIndex, int pageIndex) {
-        pageBytes = block.ensurePageCapacity(columnIndex, pageIndex, pageBytes);
-        return block.loadPage(columnIndex, pageIndex, pageBytes);
+        return valuePage.load(block, columnIndex, pageIndex).getPayload();
     }
 
     private static void forEachPage(List<RowRange> rowRanges, PageConsumer consumer) {
@@ -139,12 +139,32 @@ public final class BlockReader {
         void accept(int pageIndex, int offset, int count);
     }
 
-    private static final class KeyPage {
+    /** A verified copy of one page. */
+    private static final class CachedPage {
         final long[] keys = new long[PAGE_ROW_COUNT];
+        boolean hasKeys;
 
-        @Nullable
-        Block block;
+        private byte[] bytes = {};
+        private ByteReader payload = new ByteReader(bytes);
+        private @Nullable Block block;
+        private int columnIndex;
+        private int pageIndex;
 
-        int pageIndex;
+        CachedPage load(Block block, int columnIndex, int pageIndex) {
+            if (this.pageIndex != pageIndex || !block.equals(this.block) || this.columnIndex != columnIndex) {
+                this.block = null;
+                hasKeys = false;
+                bytes = block.ensurePageCapacity(columnIndex, pageIndex, bytes);
+                payload = block.loadPage(columnIndex, pageIndex, bytes);
+                this.block = block;
+                this.columnIndex = columnIndex;
+                this.pageIndex = pageIndex;
+            }
+            return this;
+        }
+
+        ByteReader getPayload() {
+            return payload.duplicate();
+        }
     }
 }

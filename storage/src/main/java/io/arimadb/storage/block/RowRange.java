@@ -6,7 +6,11 @@ import java.util.List;
 /** The rows of a block from {@code startRow}, inclusive, to {@code endRow}, exclusive. */
 record RowRange(int startRow, int endRow) {
     static int countRows(List<RowRange> ranges) {
-        return ranges.stream().mapToInt(range -> range.endRow - range.startRow).sum();
+        int rowCount = 0;
+        for (RowRange range : ranges) {
+            rowCount += range.endRow - range.startRow;
+        }
+        return rowCount;
     }
 
     /** Returns at most {@code count} rows from {@code offset} of the concatenation of {@code ranges}. */

@@ -52,7 +52,7 @@ final class BitPacking {
             bytes = Arrays.copyOfRange(bytes, position, position + byteCount + Long.BYTES);
             position = 0;
         }
-        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+        long mask = getMask(width);
         int index = 0;
         if (4 * width <= MAX_UNALIGNED_WIDTH) {
             for (; index < count - 3; index += 4) {
@@ -74,6 +74,37 @@ final class BitPacking {
         }
     }
 
+    /** Returns the sum of the first {@code count} numbers that are packed at {@code position}. */
+    static long sumPacked(byte[] bytes, int position, int width, int count) {
+        long mask = getMask(width);
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += loadBits(bytes, position, index * width) & mask;
+        }
+        return sum;
+    }
+
+    /** Copies {@code count} packed numbers from index {@code offset}. The last byte is padded with arbitrary bits. */
+    static void copyPacked(byte[] bytes, int position, int width, int offset, int count, ByteWriter output) {
+        int byteCount = getByteCount(count, width);
+        int sourceOffset = position + ((offset * width) >>> 3);
+        int shift = (offset * width) & 7;
+        int targetOffset = output.advance(byteCount);
+        byte[] target = output.getBytes();
+        if (shift == 0) {
+            System.arraycopy(bytes, sourceOffset, target, targetOffset, byteCount);
+            return;
+        }
+        for (int index = 0; index < byteCount; index += Long.BYTES - 1) {
+            LittleEndian.setLong(
+                    target, targetOffset + index, LittleEndian.getLong(bytes, sourceOffset + index) >>> shift);
+        }
+    }
+
+    private static long getMask(int width) {
+        return width == Long.SIZE ? -1 : (1L << width) - 1;
+    }
+
     private static int joinPairs(long[] values, int count, int width) {
         if (count % 2 != 0) {
             values[count] = 0;
@@ -89,7 +120,7 @@ final class BitPacking {
         return LittleEndian.getLong(bytes, position + (bitOffset >>> 3)) >>> (bitOffset & 7);
     }
 
-    private static int getByteCount(int count, int width) {
+    static int getByteCount(int count, int width) {
         return (count * width + 7) >>> 3;
     }
 }

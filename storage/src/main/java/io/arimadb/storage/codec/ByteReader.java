@@ -19,6 +19,11 @@ public final class ByteReader {
         this.limit = offset + length;
     }
 
+    /** Returns an independent reader of the remaining bytes. */
+    public ByteReader duplicate() {
+        return new ByteReader(bytes, position, limit - position);
+    }
+
     public boolean hasRemaining() {
         return position < limit;
     }

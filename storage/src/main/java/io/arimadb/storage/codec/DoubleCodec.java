@@ -49,6 +49,28 @@ public final class DoubleCodec {
         }
     }
 
+    /** Writes {@code count} values from {@code offset} of a frame of {@code frameCount} as a new frame. */
+    void sliceFrame(ByteReader input, int frameCount, int offset, int count, ByteWriter output) {
+        int scale = input.readUnsignedByte();
+        output.writeByte(scale);
+        LongCodec.sliceFrame(input, frameCount, offset, count, output);
+        if (scale == BINARY_FRAME) {
+            return;
+        }
+        exceptionCount = 0;
+        for (int remaining = input.readBoundedVarint("exception count", frameCount); remaining > 0; remaining--) {
+            int index = input.readUnsignedByte() - offset;
+            exceptionIndexes[exceptionCount] = index;
+            integers[exceptionCount] = input.readLong();
+            exceptionCount += index >= 0 && index < count ? 1 : 0;
+        }
+        output.writeVarint(exceptionCount);
+        for (int exception = 0; exception < exceptionCount; exception++) {
+            output.writeByte(exceptionIndexes[exception]);
+            output.writeLong(integers[exception]);
+        }
+    }
+
     private void encodeBinaryFrame(double[] values, int offset, int count, ByteWriter output) {
         for (int index = 0; index < count; index++) {
             integers[index] = Long.rotateLeft(Double.doubleToRawLongBits(values[offset + index]), 1);

@@ -31,11 +31,45 @@ public final class LongCodec {
         }
     }
 
+    /** Encodes the {@code count} values {@code firstValue + index * step}. */
+    public static void encodeProgression(long firstValue, long step, int count, ByteWriter output) {
+        for (int start = 0; start < count; start += FRAME_SIZE) {
+            output.writeByte(DELTA_FLAG);
+            output.writeSignedVarint(firstValue + start * step);
+            output.writeSignedVarint(step);
+        }
+    }
+
     /** Decodes the output of one {@link #encode} call with the same {@code count}. */
     public void decode(ByteReader input, long[] values, int offset, int count) {
         for (int start = 0; start < count; start += FRAME_SIZE) {
             decodeFrame(input, values, offset + start, Math.min(FRAME_SIZE, count - start));
         }
+    }
+
+    /** Writes {@code count} values from {@code offset} of a frame of {@code frameCount} as a new frame. */
+    static void sliceFrame(ByteReader input, int frameCount, int offset, int count, ByteWriter output) {
+        int header = input.readUnsignedByte();
+        int unpackedCount = (header & DELTA_FLAG) == 0 ? 0 : 1;
+        int width = getWidth(header);
+        long firstValue = unpackedCount == 0 ? 0 : input.readSignedVarint();
+        long minimum = input.readSignedVarint();
+        long divisor = width == 0 ? 1 : input.readVarint();
+        int position = input.advance(BitPacking.getByteCount(frameCount - unpackedCount, width));
+        output.writeByte(header);
+        if (unpackedCount > 0) {
+            long packedSum = BitPacking.sumPacked(input.getBytes(), position, width, offset);
+            output.writeSignedVarint(firstValue + offset * minimum + divisor * packedSum);
+        }
+        output.writeSignedVarint(minimum);
+        if (width > 0) {
+            output.writeVarint(divisor);
+            BitPacking.copyPacked(input.getBytes(), position, width, offset, count - unpackedCount, output);
+        }
+    }
+
+    private static int getWidth(int header) {
+        return ByteReader.checkBounds("bit width", header & ~DELTA_FLAG, 0, Long.SIZE);
     }
 
     private void encodeFrame(long[] values, int offset, int count, ByteWriter output) {
@@ -87,7 +121,7 @@ public final class LongCodec {
     private static void decodeFrame(ByteReader input, long[] values, int offset, int count) {
         int header = input.readUnsignedByte();
         boolean usesDeltas = (header & DELTA_FLAG) != 0;
-        int width = ByteReader.checkBounds("bit width", header & ~DELTA_FLAG, 0, Long.SIZE);
+        int width = getWidth(header);
         int start = offset;
         if (usesDeltas) {
             values[start++] = input.readSignedVarint();

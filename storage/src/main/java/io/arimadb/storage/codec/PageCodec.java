@@ -19,6 +19,8 @@ import java.util.Map;
  */
 public final class PageCodec {
     public static final int PAGE_ROW_COUNT = LongCodec.FRAME_SIZE;
+    /** {@link #slicePage} can load this many bytes of the array that follow the page. */
+    public static final int PADDING_BYTES = Long.BYTES;
 
     private final LongCodec longCodec = new LongCodec();
     private final DoubleCodec doubleCodec = new DoubleCodec();
@@ -96,6 +98,25 @@ public final class PageCodec {
         }
         for (int index = nulls.nextSetBit(0); index >= 0; index = nulls.nextSetBit(index + 1)) {
             values[index] = KeyValueBuffer.NULL_VALUE;
+        }
+    }
+
+    /**
+     * Writes {@code count} rows from {@code offset} of a page of {@code pageRowCount} as a new page, without unpacking
+     * them. {@code type} is not stored as text.
+     */
+    public void slicePage(
+            ByteReader input, ColumnType type, int pageRowCount, int offset, int count, ByteWriter output) {
+        BitSet nulls = readNulls(input, pageRowCount);
+        if (nulls.isEmpty()) {
+            output.writeByte(0);
+        } else {
+            writeLengthPrefixed(nulls.get(offset, offset + count).toByteArray(), output);
+        }
+        if (type.isFloatingPoint()) {
+            doubleCodec.sliceFrame(input, pageRowCount, offset, count, output);
+        } else {
+            LongCodec.sliceFrame(input, pageRowCount, offset, count, output);
         }
     }
 

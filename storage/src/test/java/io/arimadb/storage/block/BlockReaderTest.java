@@ -7,6 +7,8 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +49,11 @@ class BlockReaderTest {
 
         int numericColumnIndex = random.nextInt(5);
         KeyValueBuffer pairs = new KeyValueBuffer();
-        reader.readPairs(block, numericColumnIndex, range, deletedKeys, pairs);
+        ByteWriter slices = new ByteWriter();
+        reader.writeSlices(block, numericColumnIndex, range, deletedKeys, slices);
+        for (ByteReader input = new ByteReader(slices.toByteArray()); input.hasRemaining(); ) {
+            pairs.appendAll(new SliceDecoder().decodeSlice(input));
+        }
         assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size()))
                 .isEqualTo(expected.stream().mapToLong(SampleRows::getKey).toArray());
         assertThat(Arrays.stream(pairs.getValues(), 0, pairs.size())

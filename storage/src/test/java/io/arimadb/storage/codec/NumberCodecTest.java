@@ -100,27 +100,42 @@ class NumberCodecTest {
         assertThat(assertRoundTrip(floats)).isLessThan(3);
     }
 
-    @Example
-    void appendsConsecutiveRuns() {
-        KeyValueBuffer pairs = new KeyValueBuffer();
-        pairs.append(1, 1.5);
-        pairs.append(4, KeyValueBuffer.NULL_VALUE);
-        pairs.append(9, Double.NaN);
-        KeyValueCodec codec = new KeyValueCodec();
-        ByteWriter output = new ByteWriter();
-        codec.encode(pairs, 1, 2, output);
-        codec.encode(pairs, 0, 0, output);
-        codec.encode(pairs, 0, 1, output);
-
-        KeyValueBuffer decoded = new KeyValueBuffer();
-        for (ByteReader input = new ByteReader(output.toByteArray()); input.hasRemaining(); ) {
-            codec.decode(input, decoded);
+    @Property(seed = "7", tries = 500)
+    void slicesFramesOfEveryWidth(@ForAll Random random) {
+        int width = random.nextInt(1, Long.SIZE + 1);
+        boolean isCumulative = random.nextBoolean();
+        long[] values = random.longs(random.nextInt(1, LongCodec.FRAME_SIZE + 1))
+                .map(value -> value >>> -width)
+                .toArray();
+        if (isCumulative) {
+            Arrays.parallelPrefix(values, Long::sum);
         }
+        int offset = random.nextInt(values.length);
+        long[] decoded = new long[random.nextInt(1, values.length - offset + 1)];
+        ByteWriter frame = new ByteWriter();
+        new LongCodec().encode(values, 0, values.length, frame);
+        frame.writeBytes(new byte[PageCodec.PADDING_BYTES]);
+        ByteWriter slice = new ByteWriter();
 
-        assertThat(Arrays.copyOf(decoded.getKeys(), decoded.size())).containsExactly(4, 9, 1);
-        assertThat(Arrays.stream(decoded.getValues(), 0, 3).mapToObj(KeyValueBuffer::isNull))
-                .containsExactly(true, false, false);
-        assertThat(decoded.getValues()[2]).isEqualTo(1.5);
+        LongCodec.sliceFrame(new ByteReader(frame.toByteArray()), values.length, offset, decoded.length, slice);
+
+        new LongCodec().decode(new ByteReader(slice.toByteArray()), decoded, 0, decoded.length);
+        assertThat(decoded).isEqualTo(Arrays.copyOfRange(values, offset, offset + decoded.length));
+    }
+
+    @Example
+    void keepsOnlyTheExceptionsOfASlice() {
+        double[] values = {1.5, Math.PI, 2.5, Math.E, 3.5, 4.5, Double.NaN, 5.5};
+        DoubleCodec codec = new DoubleCodec();
+        ByteWriter frame = new ByteWriter();
+        codec.encode(values, 0, values.length, frame);
+        ByteWriter slice = new ByteWriter();
+        double[] decoded = new double[4];
+
+        codec.sliceFrame(new ByteReader(frame.toByteArray()), values.length, 2, decoded.length, slice);
+
+        codec.decode(new ByteReader(slice.toByteArray()), decoded, 0, decoded.length);
+        assertThat(decoded).containsExactly(2.5, Math.E, 3.5, 4.5);
     }
 
     /** Returns the encoded bytes per value. */

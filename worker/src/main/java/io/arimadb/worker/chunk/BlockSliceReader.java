@@ -2,6 +2,7 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -13,14 +14,16 @@ import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
+import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.worker.block.BlockStore;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 
 /** The sending side of a redistribution: counts and reads key ranges of this worker's blocks. */
 final class BlockSliceReader {
@@ -54,37 +57,38 @@ final class BlockSliceReader {
     }
 
     FetchRowsResponse fetchRows(FetchRowsRequest request) {
-        List<SourceBlock> blocks = listBlocks(request.getBlocksList());
-        List<Callable<ByteString>> tasks = Lists.transform(
-                request.getRangesList(),
-                range -> () -> encodeRows(blocks, request.getColumnIndex(), BlockMessages.fromMessage(range)));
-        return FetchRowsResponse.newBuilder()
-                .addAllEncodedRows(executor.callAll(request.getQueueKey(), tasks))
-                .build();
+        return executor.call(request.getQueueKey(), () -> sliceBlocks(request));
     }
 
-    /** Appends the rows of a range to the scratch pairs, on the calling thread. */
-    void readRows(List<BlockRun> blocks, int columnIndex, KeyRange range, Scratch scratch) {
-        listBlocks(blocks).forEach(source -> readRows(source, columnIndex, range, scratch));
-    }
-
-    private void readRows(SourceBlock source, int columnIndex, KeyRange range, Scratch scratch) {
-        scratch.reader()
-                .readPairs(blockStore.open(source.id), columnIndex, range, source.deletedRanges, scratch.pairs());
-    }
-
-    private ByteString encodeRows(List<SourceBlock> blocks, int columnIndex, KeyRange range) {
+    /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
+    private FetchRowsResponse sliceBlocks(FetchRowsRequest request) {
+        List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
+        List<List<Extent>> extents = Stream.<List<Extent>>generate(ArrayList::new)
+                .limit(ranges.size())
+                .toList();
         Scratch scratch = Scratch.acquire();
-        KeyValueBuffer pairs = scratch.pairs();
-        for (SourceBlock source : blocks) {
-            pairs.clear();
-            readRows(source, columnIndex, range, scratch);
-            if (pairs.size() > 0) {
-                scratch.codec().encode(pairs, 0, pairs.size(), scratch.output());
+        ByteWriter output = scratch.output();
+        for (SourceBlock source : listBlocks(request.getBlocksList())) {
+            Block block = blockStore.open(source.id);
+            for (int i = 0; i < ranges.size(); i++) {
+                int offset = output.size();
+                scratch.reader()
+                        .writeSlices(block, request.getColumnIndex(), ranges.get(i), source.deletedRanges, output);
+                if (output.size() > offset) {
+                    extents.get(i).add(new Extent(offset, output.size() - offset));
+                }
             }
         }
-        return ByteString.copyFrom(
-                scratch.output().getBytes(), 0, scratch.output().size());
+        FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
+        extents.forEach(rangeExtents -> response.addEncodedRows(concatenateExtents(output.getBytes(), rangeExtents)));
+        return response.build();
+    }
+
+    private static ByteString concatenateExtents(byte[] bytes, List<Extent> extents) {
+        ByteBuffer target =
+                ByteBuffer.allocate(extents.stream().mapToInt(Extent::length).sum());
+        extents.forEach(extent -> target.put(bytes, extent.offset, extent.length));
+        return UnsafeByteOperations.unsafeWrap(target.array());
     }
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
@@ -98,6 +102,8 @@ final class BlockSliceReader {
         }
         return blocks;
     }
+
+    private record Extent(int offset, int length) {}
 
     private record SourceBlock(BlockId id, KeyRangeSet deletedRanges) {}
 }

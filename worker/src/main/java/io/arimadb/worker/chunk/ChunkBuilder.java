@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -15,9 +14,10 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
-import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.storage.GridSorter;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.codec.ByteReader;
 import java.util.ArrayList;
@@ -117,51 +117,51 @@ final class ChunkBuilder {
                 .setColumnIndex(batch.getFirst().getId().getColumnIndex())
                 .addAllRanges(Lists.transform(batch, chunk -> chunk.getId().getInterval()))
                 .build();
-        List<ByteString> fetchedRows =
-                fetcher.fetchRows(template, remoteSources).getEncodedRowsList();
+        List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources));
+        for (BlockSource source : localSources) {
+            responses.add(sliceReader.fetchRows(
+                    template.toBuilder().addAllBlocks(source.getBlocksList()).build()));
+        }
         List<Callable<Map.Entry<PlannedChunk, Long>>> sorts = new ArrayList<>();
-        Streams.forEachPair(
-                batch.stream(),
-                fetchedRows.stream(),
-                (chunk, rows) -> sorts.add(() -> Map.entry(chunk, buildChunk(chunk, localSources, rows))));
+        for (PlannedChunk chunk : batch) {
+            int rangeIndex = sorts.size();
+            List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
+            sorts.add(() -> Map.entry(chunk, buildChunk(chunk, parts)));
+        }
         return ImmutableMap.copyOf(executor.callAll(queueKey, sorts));
     }
 
-    /** Returns the fetched bytes, plus the size of the values that were read from local blocks. */
-    private long buildChunk(PlannedChunk chunk, List<BlockSource> localSources, ByteString fetchedRows) {
+    /** Returns the total size of {@code parts}, which hold the chunk's slices. */
+    private long buildChunk(PlannedChunk chunk, List<ByteString> parts) {
         Scratch scratch = Scratch.acquire();
-        KeyValueBuffer pairs = scratch.pairs();
-        pairs.reserve(chunk.getStoredRowCount());
-        ChunkId id = chunk.getId();
-        for (BlockSource source : localSources) {
-            sliceReader.readRows(
-                    source.getBlocksList(), id.getColumnIndex(), BlockMessages.fromMessage(id.getInterval()), scratch);
-        }
-        long byteCount = (long) pairs.size() * Double.BYTES + fetchedRows.size();
-        ByteReader input = new ByteReader(fetchedRows.toByteArray());
-        while (input.hasRemaining()) {
-            scratch.codec().decode(input, pairs);
+        GridSorter sorter = scratch.sorter();
+        sorter.reset(BlockMessages.fromMessage(chunk.getId().getInterval()), chunk.getStoredRowCount());
+        long rowCount = 0;
+        for (ByteString part : parts) {
+            rowCount += addSlices(new ByteReader(part.toByteArray()), scratch);
         }
         checkState(
-                pairs.size() == chunk.getStoredRowCount(),
+                rowCount == chunk.getStoredRowCount(),
                 "fetched %s rows for a chunk, expected %s",
-                pairs.size(),
+                rowCount,
                 chunk.getStoredRowCount());
-        scratch.sorter().sort(pairs);
-        store.addChunk(id, removeNulls(pairs));
-        return byteCount;
+        if (sorter.isFull()) {
+            store.addChunk(chunk.getId(), sorter.getFullGrid());
+        } else {
+            KeyValueBuffer pairs = sorter.mergePairs();
+            store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
+        }
+        return parts.stream().mapToLong(ByteString::size).sum();
     }
 
-    private static Readings removeNulls(KeyValueBuffer pairs) {
-        long[] keys = pairs.getKeys();
-        double[] values = pairs.getValues();
-        int count = 0;
-        for (int i = 0; i < pairs.size(); i++) {
-            if (!KeyValueBuffer.isNull(values[i])) {
-                keys[count] = keys[i];
-                values[count++] = values[i];
-            }
+    /** Decodes {@code input} into the sorter, and returns the row count. */
+    private static int addSlices(ByteReader input, Scratch scratch) {
+        int rowCount = 0;
+        while (input.hasRemaining()) {
+            KeyValueBuffer pairs = scratch.decoder().decodeSlice(input);
+            scratch.sorter().addPairs(pairs);
+            rowCount += pairs.size();
         }
-        return new Readings(keys, values, count);
+        return rowCount;
     }
 }

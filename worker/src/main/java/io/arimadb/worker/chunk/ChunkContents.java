@@ -2,12 +2,15 @@ package io.arimadb.worker.chunk;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.model.readings.Gaps;
+import io.arimadb.model.readings.Occurrences;
+import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.ChunkImage;
+import io.arimadb.storage.GridSorter.FullGrid;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.LongCodec;
@@ -16,10 +19,6 @@ import java.lang.foreign.ValueLayout;
 
 /** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed keys. */
 final class ChunkContents implements AutoCloseable {
-
-    /** Keys are packed in pages, so that one gap widens only its own page. */
-    private static final int KEYS_PER_PAGE = 4096;
-
     private final MemoryPool.Allocation allocation;
     private final MemorySegment memory;
     private final ChunkValues values;
@@ -33,16 +32,35 @@ final class ChunkContents implements AutoCloseable {
     }
 
     static ChunkContents fromReadings(MemoryPool pool, Readings readings, ReadingStatistics statistics) {
-        int rowCount = readings.count();
         ByteWriter packedKeys = new ByteWriter();
-        LongCodec codec = new LongCodec();
-        for (int offset = 0; offset < rowCount; offset += KEYS_PER_PAGE) {
-            codec.encode(readings.keys(), offset, Math.min(KEYS_PER_PAGE, rowCount - offset), packedKeys);
-        }
+        new LongCodec().encode(readings.keys(), 0, readings.count(), packedKeys);
+        return create(pool, readings.values(), readings.count(), packedKeys, statistics);
+    }
+
+    /** Equivalent to {@link #fromReadings}, without a scan of the keys. */
+    static ChunkContents fromGrid(MemoryPool pool, FullGrid grid) {
+        ByteWriter packedKeys = new ByteWriter();
+        LongCodec.encodeProgression(grid.firstKey(), grid.keyStep(), grid.count(), packedKeys);
+        int lastIndex = grid.count() - 1;
+        Reading last = new Reading(grid.firstKey() + lastIndex * grid.keyStep(), grid.values()[lastIndex]);
+        ReadingStatistics statistics = new ReadingStatistics(
+                grid.count(),
+                grid.firstKey(),
+                last,
+                grid.keyStep(),
+                grid.firstKey(),
+                grid.keyStep(),
+                Occurrences.NONE,
+                Occurrences.NONE);
+        return create(pool, grid.values(), grid.count(), packedKeys, statistics);
+    }
+
+    private static ChunkContents create(
+            MemoryPool pool, double[] values, int rowCount, ByteWriter packedKeys, ReadingStatistics statistics) {
         long keyOffset = ChunkValues.getByteSize(rowCount);
         ChunkContents contents = new ChunkContents(
                 pool, keyOffset + packedKeys.size(), rowCount, ChunkMessages.toMessage(statistics, Gaps.NONE));
-        ChunkValues.write(readings.values(), rowCount, contents.values.getSegment());
+        ChunkValues.write(values, rowCount, contents.values.getSegment());
         MemorySegment.copy(
                 packedKeys.getBytes(), 0, contents.memory, ValueLayout.JAVA_BYTE, keyOffset, packedKeys.size());
         return contents;
@@ -80,10 +98,7 @@ final class ChunkContents implements AutoCloseable {
         ByteReader packedKeys =
                 new ByteReader(memory.asSlice(ChunkValues.getByteSize(rowCount)).toArray(ValueLayout.JAVA_BYTE));
         long[] keys = new long[rowCount];
-        LongCodec codec = new LongCodec();
-        for (int offset = 0; offset < rowCount; offset += KEYS_PER_PAGE) {
-            codec.decode(packedKeys, keys, offset, Math.min(KEYS_PER_PAGE, rowCount - offset));
-        }
+        new LongCodec().decode(packedKeys, keys, 0, rowCount);
         return new Readings(keys, values.readValues(0, rowCount), rowCount);
     }
 

@@ -8,6 +8,7 @@ import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.RowSelection;
+import io.arimadb.storage.GridSorter.FullGrid;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,6 +56,10 @@ public final class ChunkStore implements AutoCloseable {
     void addChunk(ChunkId id, Readings readings) {
         ChunkContents contents = ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR));
         enforceMemoryBudget(insertChunk(toWholeView(id), contents, false));
+    }
+
+    void addChunk(ChunkId id, FullGrid grid) {
+        enforceMemoryBudget(insertChunk(toWholeView(id), ChunkContents.fromGrid(pool, grid), false));
     }
 
     void addCopy(ChunkId id, ChunkImage image) {

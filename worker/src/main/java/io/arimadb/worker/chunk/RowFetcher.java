@@ -31,6 +31,18 @@ final class RowFetcher {
 
     /** Returns the rows of all {@code sources} for the queue key, column and ranges of {@code template}. */
     FetchRowsResponse fetchRows(FetchRowsRequest template, List<BlockSource> sources) {
+        List<FetchRowsResponse> responses = fetchResponses(template, sources);
+        FetchRowsResponse.Builder combined = FetchRowsResponse.newBuilder();
+        for (int i = 0; i < template.getRangesCount(); i++) {
+            int rangeIndex = i;
+            combined.addEncodedRows(
+                    ByteString.copyFrom(Lists.transform(responses, response -> response.getEncodedRows(rangeIndex))));
+        }
+        return combined.build();
+    }
+
+    /** As {@link #fetchRows}, with one response for each source or relay. */
+    List<FetchRowsResponse> fetchResponses(FetchRowsRequest template, List<BlockSource> sources) {
         List<Supplier<FetchRowsResponse>> fetches = new ArrayList<>();
         Multimaps.index(
                         sources.stream().filter(BlockSource::hasRelayWorkerId).iterator(),
@@ -41,14 +53,7 @@ final class RowFetcher {
         sources.stream()
                 .filter(source -> !source.hasRelayWorkerId())
                 .forEach(source -> fetches.add(() -> fetchDirectly(template, source)));
-        List<FetchRowsResponse> responses = TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
-        FetchRowsResponse.Builder combined = FetchRowsResponse.newBuilder();
-        for (int i = 0; i < template.getRangesCount(); i++) {
-            int rangeIndex = i;
-            combined.addEncodedRows(
-                    ByteString.copyFrom(Lists.transform(responses, response -> response.getEncodedRows(rangeIndex))));
-        }
-        return combined.build();
+        return TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
     }
 
     private FetchRowsResponse fetchDirectly(FetchRowsRequest template, BlockSource source) {

@@ -1,21 +1,18 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.storage.KeyValueBuffer;
-import io.arimadb.storage.KeyValueSorter;
+import io.arimadb.storage.GridSorter;
 import io.arimadb.storage.block.BlockReader;
+import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteWriter;
-import io.arimadb.storage.codec.KeyValueCodec;
 
 /** The buffers that a compute thread reuses between the tasks of a redistribution. */
-record Scratch(
-        BlockReader reader, KeyValueBuffer pairs, KeyValueCodec codec, KeyValueSorter sorter, ByteWriter output) {
-    private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(() -> new Scratch(
-            new BlockReader(), new KeyValueBuffer(), new KeyValueCodec(), new KeyValueSorter(), new ByteWriter()));
+record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, ByteWriter output) {
+    private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(
+            () -> new Scratch(new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter()));
 
-    /** Returns the calling thread's buffers, emptied. */
+    /** Returns the calling thread's buffers, with an empty {@code output}. */
     static Scratch acquire() {
         Scratch scratch = CURRENT.get();
-        scratch.pairs.clear();
         scratch.output.clear();
         return scratch;
     }

@@ -11,10 +11,8 @@ import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
-import io.arimadb.storage.block.BlockReader;
 import io.arimadb.worker.block.generator.BlockGenerator;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,8 +61,7 @@ class BlockGenerationTest {
                 .generateBlocks(createRequest(series, 0, 2), written::add);
 
         KeyValueBuffer pairs = new KeyValueBuffer();
-        store.listBlocks()
-                .forEach(id -> new BlockReader().readPairs(store.open(id), 1, KeyRange.ALL, KeyRangeSet.EMPTY, pairs));
+        store.listBlocks().forEach(id -> pairs.appendAll(TestBlocks.readPairs(store.open(id))));
         new KeyValueSorter().sort(pairs);
         assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size()))
                 .isEqualTo(LongStream.range(0, ROW_COUNT).toArray());

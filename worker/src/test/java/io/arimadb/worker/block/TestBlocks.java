@@ -14,6 +14,9 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.BlockReader;
+import io.arimadb.storage.block.SliceDecoder;
+import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -46,9 +49,19 @@ final class TestBlocks {
                 .bytes();
     }
 
-    static double[] readValues(Block block) {
+    static KeyValueBuffer readPairs(Block block) {
+        ByteWriter slices = new ByteWriter();
+        new BlockReader().writeSlices(block, 1, KeyRange.ALL, KeyRangeSet.EMPTY, slices);
         KeyValueBuffer pairs = new KeyValueBuffer();
-        new BlockReader().readPairs(block, 1, KeyRange.ALL, KeyRangeSet.EMPTY, pairs);
+        SliceDecoder decoder = new SliceDecoder();
+        for (ByteReader input = new ByteReader(slices.toByteArray()); input.hasRemaining(); ) {
+            pairs.appendAll(decoder.decodeSlice(input));
+        }
+        return pairs;
+    }
+
+    static double[] readValues(Block block) {
+        KeyValueBuffer pairs = readPairs(block);
         return Arrays.copyOf(pairs.getValues(), pairs.size());
     }
 
