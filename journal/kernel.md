@@ -56,6 +56,21 @@ state and shorten the distance over which it can decay.
   cannot be aligned reliably, and native windows were not built.
 - Compiling a loop on calls of at most 2 steps: 241 against 208 ms with 8 steps, probably because it is unrolled less.
 
+## Compilation in a whole worker
+
+Over three loads and six searches of 3e7 rows, a worker's C2 thread used 12 s of CPU, of which the generated loops took
+about 1 s. The largest single compilations were Netty's. Two sets of JVM options, two runs each, against the defaults:
+
+| Options | C2 in the worker | C2 in the coordinator |
+|---|---|---|
+| Defaults | 12.0, 12.4 s | 5.5, 5.4 s |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 7.9, 8.1 s | 3.3, 3.8 s |
+| `Tier4InvocationThreshold=60000`, `Tier4CompileThreshold=100000`, `Tier4BackEdgeThreshold=200000` | 6.3, 6.1 s | 1.3, 1.2 s |
+
+With the whole cluster on one core of a saturated machine and 1e7 rows, three runs each, the higher thresholds made the
+fourth cold search faster (0.68-0.80 against 0.95-1.20 s) and the first one slower (18-23 against 14-19 s). Those runs did
+not justify changing the defaults.
+
 ## Remaining headroom
 
 Polynomials of more than 12 coefficients stay on the generic loops: (64,1,64) takes 37 ns/row against a floor of 8.4.

@@ -6,6 +6,7 @@ import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.summary.SummaryTask;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +36,14 @@ public final class KernelWarmUp {
 
     private static void runCommonSearch() {
         double[] values = new SplittableRandom(0).doubles(ROW_COUNT).toArray();
-        ChunkValues chunk = ChunkValues.copyOf(values);
+        // Compiled code is specific to the kind of arena, and a worker's chunks are in shared ones.
+        try (Arena arena = Arena.ofShared()) {
+            runTasks(ChunkValues.write(values, ROW_COUNT, arena.allocate(ChunkValues.getByteSize(ROW_COUNT))), values);
+        }
+    }
+
+    /** Leaves out the kernels of a series' first chunk, which only one worker runs. */
+    private static void runTasks(ChunkValues chunk, double[] history) {
         SummaryTask.warmUpLoops(chunk);
         List<TaskInput> inputs = new ArrayList<>();
         for (Order order : OrderList.parse(COMMON_ORDERS)) {
@@ -43,9 +51,8 @@ public final class KernelWarmUp {
             Arrays.fill(coefficients, 0.25);
             Recurrence recurrence = new Recurrence(order, coefficients, DerivativeOrder.GRADIENT);
             recurrence.getGraphs().steady().sumKernels().interleaved().compileLoops();
-            recurrence.getGraphs().exact().sumKernels().interleaved().compileLoops();
             RecurrenceTask task = RecurrenceTask.of(recurrence, 3L * ROW_COUNT, Seeding.CHUNKS);
-            inputs.add(new TaskInput(task.toChunkTask(), ROW_COUNT, values, new double[0]));
+            inputs.add(new TaskInput(task.toChunkTask(), ROW_COUNT, history, new double[0]));
         }
         for (int pass = 0; pass < PASS_COUNT; pass++) {
             ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
