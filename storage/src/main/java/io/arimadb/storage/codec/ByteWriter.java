@@ -13,7 +13,7 @@ public final class ByteWriter {
         return size;
     }
 
-    /** Returns the backing array. It is valid up to {@link #size()}, until the next write. */
+    /** Returns the backing array. Its first {@link #size()} bytes stay valid until {@link #clear}. */
     public byte[] getBytes() {
         return bytes;
     }
@@ -68,7 +68,8 @@ public final class ByteWriter {
         return size - count;
     }
 
-    private void reserve(int count) {
+    /** Ensures capacity for {@code count} more bytes. */
+    public void reserve(int count) {
         if (count > bytes.length - size) {
             bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), 2 * bytes.length));
         }

@@ -1,4 +1,9 @@
 package io.arimadb.worker.chunk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
+import java.util.Collections;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -56,16 +61,15 @@ final class BlockSliceReader {
         return response.build();
     }
 
-    FetchRowsResponse fetchRows(FetchRowsRequest request) {
-        return executor.call(request.getQueueKey(), () -> sliceBlocks(request));
+    FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
+        return executor.call(request.getQueueKey(), () -> sliceBlocks(request, lease));
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
-    private FetchRowsResponse sliceBlocks(FetchRowsRequest request) {
+    private FetchRowsResponse sliceBlocks(FetchRowsRequest request, BufferLease lease) throws IOException {
         List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
-        List<List<Extent>> extents = Stream.<List<Extent>>generate(ArrayList::new)
-                .limit(ranges.size())
-                .toList();
+List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new).limit(ranges.size()).toList();
+int[] byteCounts = new int[ranges.size()];
         Scratch scratch = Scratch.acquire();
         ByteWriter output = scratch.output();
         for (SourceBlock source : listBlocks(request.getBlocksList())) {
@@ -75,21 +79,18 @@ final class BlockSliceReader {
                 scratch.reader()
                         .writeSlices(block, request.getColumnIndex(), ranges.get(i), source.deletedRanges, output);
                 if (output.size() > offset) {
-                    extents.get(i).add(new Extent(offset, output.size() - offset));
+                    slicesByRange.get(i).add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
+byteCounts[i] += output.size() - offset;
                 }
             }
         }
         FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
-        extents.forEach(rangeExtents -> response.addEncodedRows(concatenateExtents(output.getBytes(), rangeExtents)));
-        return response.build();
-    }
-
-    private static ByteString concatenateExtents(byte[] bytes, List<Extent> extents) {
-        ByteBuffer target =
-                ByteBuffer.allocate(extents.stream().mapToInt(Extent::length).sum());
-        extents.forEach(extent -> target.put(bytes, extent.offset, extent.length));
-        return UnsafeByteOperations.unsafeWrap(target.array());
-    }
+for (int i = 0; i < ranges.size(); i++) {
+InputStream slices = new SequenceInputStream(Collections.enumeration(slicesByRange.get(i)));
+response.addEncodedRows(lease.readBytes(slices, byteCounts[i]));
+}
+return response.build();
+}
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
         List<SourceBlock> blocks = new ArrayList<>();
@@ -102,8 +103,6 @@ final class BlockSliceReader {
         }
         return blocks;
     }
-
-    private record Extent(int offset, int length) {}
 
     private record SourceBlock(BlockId id, KeyRangeSet deletedRanges) {}
 }

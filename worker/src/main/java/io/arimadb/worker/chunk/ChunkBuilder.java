@@ -117,10 +117,11 @@ final class ChunkBuilder {
                 .setColumnIndex(batch.getFirst().getId().getColumnIndex())
                 .addAllRanges(Lists.transform(batch, chunk -> chunk.getId().getInterval()))
                 .build();
-        List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources));
+BufferLease lease = new BufferLease();
+        List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
         for (BlockSource source : localSources) {
             responses.add(sliceReader.fetchRows(
-                    template.toBuilder().addAllBlocks(source.getBlocksList()).build()));
+                    template.toBuilder().addAllBlocks(source.getBlocksList()).build(), lease));
         }
         List<Callable<Map.Entry<PlannedChunk, Long>>> sorts = new ArrayList<>();
         for (PlannedChunk chunk : batch) {
@@ -128,7 +129,9 @@ final class ChunkBuilder {
             List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
             sorts.add(() -> Map.entry(chunk, buildChunk(chunk, parts)));
         }
-        return ImmutableMap.copyOf(executor.callAll(queueKey, sorts));
+        Map<PlannedChunk, Long> byteCounts = ImmutableMap.copyOf(executor.callAll(queueKey, sorts));
+lease.releaseBuffers();
+return byteCounts;
     }
 
     /** Returns the total size of {@code parts}, which hold the chunk's slices. */
@@ -138,7 +141,9 @@ final class ChunkBuilder {
         sorter.reset(BlockMessages.fromMessage(chunk.getId().getInterval()), chunk.getStoredRowCount());
         long rowCount = 0;
         for (ByteString part : parts) {
-            rowCount += addSlices(new ByteReader(part.toByteArray()), scratch);
+            scratch.output().reserve(part.size());
+part.copyTo(scratch.output().getBytes(), 0);
+rowCount += addSlices(new ByteReader(scratch.output().getBytes(), 0, part.size()), scratch);
         }
         checkState(
                 rowCount == chunk.getStoredRowCount(),

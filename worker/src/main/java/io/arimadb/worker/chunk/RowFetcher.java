@@ -30,8 +30,8 @@ final class RowFetcher {
     }
 
     /** Returns the rows of all {@code sources} for the queue key, column and ranges of {@code template}. */
-    FetchRowsResponse fetchRows(FetchRowsRequest template, List<BlockSource> sources) {
-        List<FetchRowsResponse> responses = fetchResponses(template, sources);
+    FetchRowsResponse fetchRows(FetchRowsRequest template, List<BlockSource> sources, BufferLease lease) {
+        List<FetchRowsResponse> responses = fetchResponses(template, sources, lease);
         FetchRowsResponse.Builder combined = FetchRowsResponse.newBuilder();
         for (int i = 0; i < template.getRangesCount(); i++) {
             int rangeIndex = i;
@@ -42,38 +42,38 @@ final class RowFetcher {
     }
 
     /** As {@link #fetchRows}, with one response for each source or relay. */
-    List<FetchRowsResponse> fetchResponses(FetchRowsRequest template, List<BlockSource> sources) {
+    List<FetchRowsResponse> fetchResponses(FetchRowsRequest template, List<BlockSource> sources, BufferLease lease) {
         List<Supplier<FetchRowsResponse>> fetches = new ArrayList<>();
         Multimaps.index(
                         sources.stream().filter(BlockSource::hasRelayWorkerId).iterator(),
                         BlockSource::getRelayWorkerId)
                 .asMap()
                 .forEach((relayId, relayed) ->
-                        fetches.add(() -> fetchThroughRelay(template, relayId, List.copyOf(relayed))));
+                        fetches.add(() -> fetchThroughRelay(template, relayId, List.copyOf(relayed), lease)));
         sources.stream()
                 .filter(source -> !source.hasRelayWorkerId())
-                .forEach(source -> fetches.add(() -> fetchDirectly(template, source)));
+                .forEach(source -> fetches.add(() -> fetchDirectly(template, source, lease)));
         return TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
     }
 
-    private FetchRowsResponse fetchDirectly(FetchRowsRequest template, BlockSource source) {
+    private FetchRowsResponse fetchDirectly(FetchRowsRequest template, BlockSource source, BufferLease lease) {
         FetchRowsRequest request =
                 template.toBuilder().addAllBlocks(source.getBlocksList()).build();
         long startNanos = System.nanoTime();
         FetchRowsResponse response =
-                peers.callAny(source.getWorkerIdsList(), getHedgeDelay(), stub -> stub.fetchRows(request));
+                peers.callAny(source.getWorkerIdsList(), getHedgeDelay(), stub -> new RowsMarshaller(lease).fetchRows(stub, request));
         latencyNanos.accumulateAndGet(
                 System.nanoTime() - startNanos, (average, latest) -> average + (latest - average) / 16);
         return response;
     }
 
-    private FetchRowsResponse fetchThroughRelay(FetchRowsRequest template, int relayId, List<BlockSource> relayed) {
+    private FetchRowsResponse fetchThroughRelay(FetchRowsRequest template, int relayId, List<BlockSource> relayed, BufferLease lease) {
         List<BlockSource> sources = Lists.transform(
                 relayed, source -> source.toBuilder().clearRelayWorkerId().build());
         FetchRowsRequest request =
                 template.toBuilder().addAllRelayedSources(sources).build();
         List<Supplier<FetchRowsResponse>> routes =
-                List.of(() -> peers.call(relayId, stub -> stub.fetchRows(request)), () -> fetchRows(template, sources));
+                List.of(() -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)), () -> fetchRows(template, sources, lease));
         // The relay gets the time to hedge by itself first.
         return HedgedCall.call(routes, getHedgeDelay().multipliedBy(3), Supplier::get);
     }
