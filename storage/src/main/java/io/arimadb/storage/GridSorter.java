@@ -4,8 +4,9 @@ import com.google.common.math.LongMath;
 import java.util.Arrays;
 
 /**
- * Sorts pairs whose keys mostly lie on an evenly spaced grid, and drops those with a NULL value. Each value is written
- * directly to the slot of its key. Duplicate keys, off-grid keys and non-finite values go to an overflow buffer, which
+ * Sorts pairs whose keys mostly lie on an evenly spaced grid, and drops those with a NULL value. One pass
+ * partitions the values into buckets of consecutive grid slots, and another moves each to its slot within the L2 cache.
+ * Duplicate keys, off-grid keys and non-finite values go to an overflow buffer, which
  * {@link KeyValueSorter} sorts. An instance reuses its memory and is not thread-safe.
  */
 public final class GridSorter {
@@ -13,11 +14,19 @@ public final class GridSorter {
     /** The grid's step is the greatest common divisor of the distances between at least this many keys. */
     private static final int SAMPLE_COUNT = 64;
 
+    private static final int BUCKET_BITS = 15;
+    private static final int BUCKET_SIZE = 1 << BUCKET_BITS;
+
     private final KeyValueSorter overflowSorter = new KeyValueSorter();
     private final KeyValueBuffer overflow = new KeyValueBuffer();
     private final KeyValueBuffer samples = new KeyValueBuffer();
-    /** NaN marks an empty slot. */
+    private final double[] bucketValues = new double[BUCKET_SIZE];
+    /** Each bucket's values in arrival order. After {@link #fillSlots}, in key order with NaN in empty slots. */
     private double[] slots = {};
+    /** For each value in arrival order, its slot relative to the start of its bucket. */
+    private short[] slotOffsets = {};
+
+    private int[] bucketCounts = {};
 
     private KeyRange range = KeyRange.ALL;
     private int maxPairCount;
@@ -43,25 +52,28 @@ public final class GridSorter {
         if (samples.size() < SAMPLE_COUNT) {
             addSamples(pairs);
         } else {
-            scatterPairs(pairs);
+            partitionPairs(pairs);
         }
     }
 
-    /** Returns whether the non-NULL pairs exactly fill a grid of at least two slots. */
-    public boolean isFull() {
+    /** Ends the input, and returns whether the non-NULL pairs exactly fill a grid of at least two slots. */
+    public boolean fillSlots() {
+        if (samples.size() < SAMPLE_COUNT) {
+            partitionPairs(samples);
+        }
+        for (int firstSlot = 0; firstSlot < slotCount; firstSlot += BUCKET_SIZE) {
+            fillBucket(firstSlot, bucketCounts[firstSlot >>> BUCKET_BITS]);
+        }
         return slotCount > 1 && filledCount == slotCount && overflow.size() == 0;
     }
 
-    /** Requires {@link #isFull}. */
+    /** Requires that {@link #fillSlots} returned true. */
     public FullGrid getFullGrid() {
         return new FullGrid(firstSlotKey, step.value(), slots, slotCount);
     }
 
-    /** Ends the sort, and returns the non-NULL pairs in key order. */
+    /** Returns the non-NULL pairs in key order. Can be called once, after {@link #fillSlots}. */
     public KeyValueBuffer mergePairs() {
-        if (samples.size() < SAMPLE_COUNT) {
-            scatterPairs(samples);
-        }
         overflowSorter.sort(overflow);
         int remainingCount = overflow.size();
         overflow.reserve(maxPairCount - remainingCount);
@@ -87,7 +99,7 @@ public final class GridSorter {
         samples.appendAll(pairs);
         if (samples.size() >= SAMPLE_COUNT) {
             chooseGrid();
-            scatterPairs(samples);
+            partitionPairs(samples);
         }
     }
 
@@ -106,36 +118,55 @@ public final class GridSorter {
         long lastSlot = (range.lastKey() - firstSlotKey) / step.value();
         if (lastSlot < (long) MAX_SLOTS_PER_PAIR * maxPairCount) {
             slotCount = (int) lastSlot + 1;
-            slots = slots.length < slotCount ? new double[slotCount + slotCount / 16] : slots;
-            Arrays.fill(slots, 0, slotCount, Double.NaN);
-        }
-    }
-
-    private void scatterPairs(KeyValueBuffer pairs) {
-        long[] keys = pairs.getKeys();
-        double[] values = pairs.getValues();
-        for (int index = fillSlots(pairs, 0); index < pairs.size(); index = fillSlots(pairs, index + 1)) {
-            if (!KeyValueBuffer.isNull(values[index])) {
-                overflow.append(keys[index], values[index]);
+            bucketCounts = new int[Math.ceilDiv(slotCount, BUCKET_SIZE)];
+            if (slots.length < slotCount) {
+                slots = new double[bucketCounts.length * BUCKET_SIZE];
+                slotOffsets = new short[slots.length];
             }
         }
     }
 
-    /** Stores pairs from {@code startIndex}, and returns the index of the first that is not finite or has no empty slot. */
-    private int fillSlots(KeyValueBuffer pairs, int startIndex) {
+    private void partitionPairs(KeyValueBuffer pairs) {
+        for (int index = appendToBuckets(pairs, 0); index < pairs.size(); index = appendToBuckets(pairs, index + 1)) {
+            if (!KeyValueBuffer.isNull(pairs.getValues()[index])) {
+                overflow.append(pairs.getKeys()[index], pairs.getValues()[index]);
+            }
+        }
+    }
+
+    /** Appends pairs from {@code startIndex}, and returns the index of the first that no bucket accepts. */
+    private int appendToBuckets(KeyValueBuffer pairs, int startIndex) {
         long[] keys = pairs.getKeys();
         double[] values = pairs.getValues();
-        int index = startIndex;
-        for (; index < pairs.size(); index++) {
+        int count = pairs.size();
+        for (int index = startIndex; index < count; index++) {
             long slot = step.divide(keys[index] - firstSlotKey);
-            if (Long.compareUnsigned(slot, slotCount) >= 0
-                    || !Double.isNaN(slots[(int) slot])
+            int bucket = (int) slot >>> BUCKET_BITS;
+            if (slot < 0
+                    || slot >= slotCount
+                    || bucketCounts[bucket] == BUCKET_SIZE
                     || !Double.isFinite(values[index])) {
-                break;
+                return index;
             }
-            slots[(int) slot] = values[index];
+            int target = bucket * BUCKET_SIZE + bucketCounts[bucket]++;
+            slots[target] = values[index];
+            slotOffsets[target] = (short) (slot & (BUCKET_SIZE - 1));
         }
-        filledCount += index - startIndex;
-        return index;
+        return count;
+    }
+
+    private void fillBucket(int firstSlot, int count) {
+        System.arraycopy(slots, firstSlot, bucketValues, 0, count);
+        Arrays.fill(slots, firstSlot, Math.min(slotCount, firstSlot + BUCKET_SIZE), Double.NaN);
+        filledCount += count;
+        for (int index = 0; index < count; index++) {
+            int slot = firstSlot + slotOffsets[firstSlot + index];
+            if (Double.isNaN(slots[slot])) {
+                slots[slot] = bucketValues[index];
+            } else {
+                overflow.append(firstSlotKey + slot * step.value(), bucketValues[index]);
+                filledCount--;
+            }
+        }
     }
 }

@@ -52,7 +52,7 @@ class KeyValueSorterTest {
         Random random = new Random(2);
         GridSorter sorter = new GridSorter();
         double[] specialValues = {KeyValueBuffer.NULL_VALUE, Double.NaN, Double.NEGATIVE_INFINITY};
-        for (int count : new int[] {1, 3, 3000, 64, 65, 300}) {
+        for (int count : new int[] {1, 3, 70_000, 3000, 64, 65, 300}) {
             long[] keys = IntStream.range(0, count)
                     .mapToLong(index -> distribution.createKey(index, random))
                     .toArray();
@@ -65,6 +65,7 @@ class KeyValueSorterTest {
                 expected.add(Map.entry(key, value), KeyValueBuffer.isNull(value) ? 0 : 1);
             }
 
+            sorter.fillSlots();
             KeyValueBuffer pairs = sorter.mergePairs();
 
             Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
@@ -78,21 +79,24 @@ class KeyValueSorterTest {
     @Test
     void gridIsFullWithoutGapsAndDuplicates() {
         GridSorter sorter = new GridSorter();
-        sorter.reset(new KeyRange(-1000, -1), 102);
-        IntStream.range(1, 100).forEach(index -> addPair(sorter, -993 + 10L * index, index));
-        addPair(sorter, -993, KeyValueBuffer.NULL_VALUE);
-        assertThat(sorter.isFull()).isFalse();
+        assertThat(fillGrid(sorter, KeyValueBuffer.NULL_VALUE)).isFalse();
+        assertThat(fillGrid(sorter, Double.NaN)).isFalse();
+        assertThat(fillGrid(sorter, 0, 1)).isFalse();
+        assertThat(fillGrid(sorter, KeyValueBuffer.NULL_VALUE, 0)).isTrue();
 
-        addPair(sorter, -993, 0);
-        assertThat(sorter.isFull()).isTrue();
         GridSorter.FullGrid grid = sorter.getFullGrid();
         assertThat(grid.firstKey()).isEqualTo(-993);
         assertThat(grid.keyStep()).isEqualTo(10);
         assertThat(Arrays.copyOf(grid.values(), grid.count()))
                 .isEqualTo(IntStream.range(0, 100).asDoubleStream().toArray());
+    }
 
-        addPair(sorter, -3, 1);
-        assertThat(sorter.isFull()).isFalse();
+    /** Adds {@code firstKeyValues} at the first of 100 evenly spaced keys, and its index at each other key. */
+    private static boolean fillGrid(GridSorter sorter, double... firstKeyValues) {
+        sorter.reset(new KeyRange(-1000, -1), 99 + firstKeyValues.length);
+        IntStream.range(1, 100).forEach(index -> addPair(sorter, -993 + 10L * index, index));
+        Arrays.stream(firstKeyValues).forEach(value -> addPair(sorter, -993, value));
+        return sorter.fillSlots();
     }
 
     private static void addPair(GridSorter sorter, long key, double value) {

@@ -1,13 +1,6 @@
 package io.arimadb.worker.chunk;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.ByteArrayInputStream;
-import java.io.SequenceInputStream;
-import java.util.Collections;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -23,8 +16,12 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.worker.block.BlockStore;
-import java.nio.ByteBuffer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -68,8 +65,10 @@ final class BlockSliceReader {
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
     private FetchRowsResponse sliceBlocks(FetchRowsRequest request, BufferLease lease) throws IOException {
         List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
-List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new).limit(ranges.size()).toList();
-int[] byteCounts = new int[ranges.size()];
+        List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new)
+                .limit(ranges.size())
+                .toList();
+        int[] byteCounts = new int[ranges.size()];
         Scratch scratch = Scratch.acquire();
         ByteWriter output = scratch.output();
         for (SourceBlock source : listBlocks(request.getBlocksList())) {
@@ -79,18 +78,20 @@ int[] byteCounts = new int[ranges.size()];
                 scratch.reader()
                         .writeSlices(block, request.getColumnIndex(), ranges.get(i), source.deletedRanges, output);
                 if (output.size() > offset) {
-                    slicesByRange.get(i).add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
-byteCounts[i] += output.size() - offset;
+                    slicesByRange
+                            .get(i)
+                            .add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
+                    byteCounts[i] += output.size() - offset;
                 }
             }
         }
         FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
-for (int i = 0; i < ranges.size(); i++) {
-InputStream slices = new SequenceInputStream(Collections.enumeration(slicesByRange.get(i)));
-response.addEncodedRows(lease.readBytes(slices, byteCounts[i]));
-}
-return response.build();
-}
+        for (int i = 0; i < ranges.size(); i++) {
+            InputStream slices = new SequenceInputStream(Collections.enumeration(slicesByRange.get(i)));
+            response.addEncodedRows(lease.readBytes(slices, byteCounts[i]));
+        }
+        return response.build();
+    }
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
         List<SourceBlock> blocks = new ArrayList<>();

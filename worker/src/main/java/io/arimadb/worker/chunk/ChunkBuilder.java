@@ -117,7 +117,7 @@ final class ChunkBuilder {
                 .setColumnIndex(batch.getFirst().getId().getColumnIndex())
                 .addAllRanges(Lists.transform(batch, chunk -> chunk.getId().getInterval()))
                 .build();
-BufferLease lease = new BufferLease();
+        BufferLease lease = new BufferLease();
         List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
         for (BlockSource source : localSources) {
             responses.add(sliceReader.fetchRows(
@@ -130,8 +130,8 @@ BufferLease lease = new BufferLease();
             sorts.add(() -> Map.entry(chunk, buildChunk(chunk, parts)));
         }
         Map<PlannedChunk, Long> byteCounts = ImmutableMap.copyOf(executor.callAll(queueKey, sorts));
-lease.releaseBuffers();
-return byteCounts;
+        lease.releaseBuffers();
+        return byteCounts;
     }
 
     /** Returns the total size of {@code parts}, which hold the chunk's slices. */
@@ -142,15 +142,15 @@ return byteCounts;
         long rowCount = 0;
         for (ByteString part : parts) {
             scratch.output().reserve(part.size());
-part.copyTo(scratch.output().getBytes(), 0);
-rowCount += addSlices(new ByteReader(scratch.output().getBytes(), 0, part.size()), scratch);
+            part.copyTo(scratch.output().getBytes(), 0);
+            rowCount += addSlices(new ByteReader(scratch.output().getBytes(), 0, part.size()), scratch);
         }
         checkState(
                 rowCount == chunk.getStoredRowCount(),
                 "fetched %s rows for a chunk, expected %s",
                 rowCount,
                 chunk.getStoredRowCount());
-        if (sorter.isFull()) {
+        if (sorter.fillSlots()) {
             store.addChunk(chunk.getId(), sorter.getFullGrid());
         } else {
             KeyValueBuffer pairs = sorter.mergePairs();

@@ -55,15 +55,17 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
-BufferLease lease = new BufferLease();
+        BufferLease lease = new BufferLease();
         RpcCalls.respondInterruptibly(
                 observer,
                 () -> request.getRelayedSourcesCount() == 0
                         ? sliceReader.fetchRows(request, lease)
                         : fetcher.fetchRows(
-                                request.toBuilder().clearRelayedSources().build(), request.getRelayedSourcesList(), lease));
-// Only the serialization of the response reads the buffers, and it has finished.
-lease.releaseBuffers();
+                                request.toBuilder().clearRelayedSources().build(),
+                                request.getRelayedSourcesList(),
+                                lease));
+        // Only the serialization of the response reads the buffers, and it has finished.
+        lease.releaseBuffers();
     }
 
     @Override

@@ -60,20 +60,22 @@ final class RowFetcher {
         FetchRowsRequest request =
                 template.toBuilder().addAllBlocks(source.getBlocksList()).build();
         long startNanos = System.nanoTime();
-        FetchRowsResponse response =
-                peers.callAny(source.getWorkerIdsList(), getHedgeDelay(), stub -> new RowsMarshaller(lease).fetchRows(stub, request));
+        FetchRowsResponse response = peers.callAny(
+                source.getWorkerIdsList(), getHedgeDelay(), stub -> new RowsMarshaller(lease).fetchRows(stub, request));
         latencyNanos.accumulateAndGet(
                 System.nanoTime() - startNanos, (average, latest) -> average + (latest - average) / 16);
         return response;
     }
 
-    private FetchRowsResponse fetchThroughRelay(FetchRowsRequest template, int relayId, List<BlockSource> relayed, BufferLease lease) {
+    private FetchRowsResponse fetchThroughRelay(
+            FetchRowsRequest template, int relayId, List<BlockSource> relayed, BufferLease lease) {
         List<BlockSource> sources = Lists.transform(
                 relayed, source -> source.toBuilder().clearRelayWorkerId().build());
         FetchRowsRequest request =
                 template.toBuilder().addAllRelayedSources(sources).build();
-        List<Supplier<FetchRowsResponse>> routes =
-                List.of(() -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)), () -> fetchRows(template, sources, lease));
+        List<Supplier<FetchRowsResponse>> routes = List.of(
+                () -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)),
+                () -> fetchRows(template, sources, lease));
         // The relay gets the time to hedge by itself first.
         return HedgedCall.call(routes, getHedgeDelay().multipliedBy(3), Supplier::get);
     }

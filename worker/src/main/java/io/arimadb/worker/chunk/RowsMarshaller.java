@@ -14,12 +14,17 @@ import java.io.UncheckedIOException;
 
 /** Parses a {@link FetchRowsResponse} with one copy, into the buffers of {@code lease}. */
 record RowsMarshaller(BufferLease lease) implements MethodDescriptor.Marshaller<FetchRowsResponse> {
-    private static final int ROWS_TAG = (FetchRowsResponse.ENCODED_ROWS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    private static final MethodDescriptor<FetchRowsRequest, FetchRowsResponse> METHOD = ChunkServiceGrpc.getFetchRowsMethod();
+    private static final int ROWS_TAG =
+            (FetchRowsResponse.ENCODED_ROWS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final MethodDescriptor<FetchRowsRequest, FetchRowsResponse> METHOD =
+            ChunkServiceGrpc.getFetchRowsMethod();
 
     FetchRowsResponse fetchRows(ChunkServiceBlockingStub stub, FetchRowsRequest request) {
         return ClientCalls.blockingUnaryCall(
-                stub.getChannel(), METHOD.toBuilder().setResponseMarshaller(this).build(), stub.getCallOptions(), request);
+                stub.getChannel(),
+                METHOD.toBuilder().setResponseMarshaller(this).build(),
+                stub.getCallOptions(),
+                request);
     }
 
     @Override
