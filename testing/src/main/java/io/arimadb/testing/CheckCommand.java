@@ -51,6 +51,12 @@ public final class CheckCommand implements Callable<Integer> {
     int clientCount = 8;
 
     @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Workers of the local cluster (default: ${DEFAULT-VALUE}).")
+    int workerCount = 5;
+
+    @Option(
             names = "--connect",
             description =
                     "Check the running cluster at --host, and inject no faults. Without this option, each run starts a local cluster and injects faults into it.")
@@ -72,7 +78,7 @@ public final class CheckCommand implements Callable<Integer> {
             WorkloadOptions options =
                     new WorkloadOptions(seed, Duration.ofSeconds(durationSeconds), rowCount, clientCount);
             System.out.println("Seed " + seed);
-            Verdict verdict = connect ? checkRunningCluster(options) : FaultRun.checkLocalCluster(options);
+            Verdict verdict = connect ? checkRunningCluster(options) : FaultRun.checkLocalCluster(options, workerCount);
             System.out.println(verdict);
             if (!verdict.violations().isEmpty()) {
                 return 1;

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import io.arimadb.cli.client.Client;
 import io.arimadb.common.Blocking;
 import io.arimadb.testing.ProcessCluster;
@@ -33,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class FaultSchedule {
     private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
     private static final int UNRELIABLE_WORKER_COUNT = 2;
+    private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(4);
 
     private enum ProcessFault {
         NONE,
@@ -75,14 +75,43 @@ final class FaultSchedule {
             runRound();
         }
         network.setFault(NetworkFault.NONE);
+        LOG.info("All faults have ended");
     }
 
-    /** Kills all nodes at once, and waits until the cluster is ready again. */
-    void restartCluster() {
+    /**
+     * Replaces the disks of the unreliable workers and waits for repair. Then kills all nodes at once, and restarts them
+     * with two other disks empty, so that some blocks survive only as repaired replicas.
+     */
+    void replaceDisksAndRestart() throws IOException, SQLException {
         checkNodesAreRunning();
-        LOG.info("KILL {}", nodes);
-        nodes.parallelStream().forEach(ProcessNode::kill);
+        List<ProcessNode> unreliableWorkers = workers.subList(0, UNRELIABLE_WORKER_COUNT);
+        restartNodes(unreliableWorkers, unreliableWorkers);
+        waitForRepair();
+        restartNodes(nodes, workers.subList(UNRELIABLE_WORKER_COUNT, 2 * UNRELIABLE_WORKER_COUNT));
+    }
+
+    private void restartNodes(List<ProcessNode> targets, List<ProcessNode> erasedNodes) throws IOException {
+        LOG.info("KILL {}, with EMPTY_DISK {}", targets, erasedNodes);
+        targets.parallelStream().forEach(ProcessNode::kill);
+        for (ProcessNode node : erasedNodes) {
+            DiskFaults.eraseDisk(node);
+        }
         cluster.startStoppedNodes();
+    }
+
+    private void waitForRepair() throws SQLException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try (Client client = new Client(cluster.connect())) {
+            while (!client.executeQuery("SELECT * FROM arimadb_replication WHERE under_replicated_block_count > 0")
+                    .rows()
+                    .isEmpty()) {
+                Verify.verify(
+                        stopwatch.elapsed().compareTo(REPAIR_TIMEOUT) < 0,
+                        "blocks are still under-replicated after %s",
+                        stopwatch);
+                Blocking.sleep(Duration.ofMillis(200));
+            }
+        }
     }
 
     private void runRound() throws IOException {
@@ -159,10 +188,12 @@ final class FaultSchedule {
     }
 
     private BiPredicate<String, String> createPartition(boolean failsCalls) {
-        Set<String> side = getNames(chooseNodes());
+        List<ProcessNode> chosen = chooseNodes();
+        Set<String> side = getNames(chosen.size() < nodes.size() ? chosen : List.of(findLeader()));
         // A partial partition leaves some nodes connected to both sides.
-        Set<String> otherSide =
-                Sets.difference(getNames(random.nextInt(3) == 0 ? chooseSubset(coordinators) : nodes), side);
+        List<ProcessNode> others =
+                nodes.stream().filter(node -> !side.contains(node.toString())).toList();
+        Set<String> otherSide = getNames(random.nextInt(3) == 0 ? chooseSubset(others) : others);
         int blockedConnectionPercent = chooseElement(List.of(30, 100));
         BiPredicate<String, String> outbound = (sender, receiver) -> side.contains(sender)
                 && (otherSide.contains(receiver)

@@ -4,7 +4,6 @@ import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
-import io.arimadb.testing.TestLaunchSettings;
 import io.grpc.Server;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * NetworkFault}. Each node has its own proxy for each coordinator. A worker advertises one address to all nodes, so its
  * proxy distinguishes connections but does not know their source nodes.
  */
-final class Network extends TestLaunchSettings implements AutoCloseable {
+final class Network implements AutoCloseable {
     private record Route(@Nullable NodeSpec source, int boundPort) {}
 
     private final RpcChannels channels = new RpcChannels(null);
@@ -33,8 +32,7 @@ final class Network extends TestLaunchSettings implements AutoCloseable {
         channels.close();
     }
 
-    @Override
-    public synchronized int getAdvertisedPort(@Nullable NodeSpec source, NodeSpec target, int boundPort) {
+    synchronized int getProxyPort(@Nullable NodeSpec source, NodeSpec target, int boundPort) {
         NodeAddress address = new NodeAddress(LocalCluster.HOST, boundPort);
         return proxies.computeIfAbsent(
                         new Route(source, boundPort),

@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.testing.history.Verdict;
 import io.arimadb.testing.history.WorkloadOptions;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** The seeded run of {@code bin/arimadb check}. */
 class FaultRunTest {
     @Test
-    void keepsPromisesUnderSeededFaults() throws IOException {
-        Verdict verdict = FaultRun.checkLocalCluster(new WorkloadOptions(2, Duration.ofSeconds(60), 20_000, 8));
+    void keepsPromisesUnderSeededFaults() throws IOException, SQLException {
+        Verdict verdict = FaultRun.checkLocalCluster(new WorkloadOptions(2, Duration.ofSeconds(60), 20_000, 8), 5);
 
         assertThat(verdict.violations()).as(verdict.operations()).isEmpty();
         assertThat(verdict.modelCount()).isGreaterThanOrEqualTo(10);

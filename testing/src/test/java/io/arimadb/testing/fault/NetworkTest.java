@@ -81,8 +81,7 @@ class NetworkTest {
     }
 
     private Future<Acknowledgement> sendRequest() {
-        NodeAddress proxy =
-                new NodeAddress(LocalCluster.HOST, network.getAdvertisedPort(source, target, server.getPort()));
+        NodeAddress proxy = new NodeAddress(LocalCluster.HOST, network.getProxyPort(source, target, server.getPort()));
         return RaftServiceGrpc.newFutureStub(channels.getChannel(proxy))
                 .appendRecord(CatalogRecord.getDefaultInstance());
     }
