@@ -113,14 +113,13 @@ public record SearchClient(Connection connection, String table) {
     }
 
     /**
-     * Makes the next search cold without changing a row. One transaction inserts and deletes three keys outside the
+     * Makes the next search cold without changing a row. It commits and then deletes three keys outside the
      * series, spaced so that {@link KeyRangeSet#coverKeys} logs the range between the first two as changed.
      */
     public void invalidateLayout(long rowCount) throws SQLException {
         long bucketWidth = 2 * Long.highestOneBit(rowCount);
-        execute(("BEGIN; INSERT INTO %1$s VALUES (-1, 0), (%2$s, 0), (%3$s, 0);"
-                        + " DELETE FROM %1$s WHERE ts < 0 OR ts >= %2$s; COMMIT")
-                .formatted(table, bucketWidth, 128 * bucketWidth));
+        execute("INSERT INTO %s VALUES (-1, 0), (%s, 0), (%s, 0)".formatted(table, bucketWidth, 128 * bucketWidth));
+        execute("DELETE FROM %s WHERE ts < 0 OR ts >= %s".formatted(table, bucketWidth));
     }
 
     private long queryLong(String sql) throws SQLException {
