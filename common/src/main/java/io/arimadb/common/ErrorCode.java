@@ -47,6 +47,7 @@ public enum ErrorCode {
     INVALID_TABLE_DEFINITION("42P16", Category.USER),
     LIMIT_EXCEEDED("54000", Category.USER),
     OBJECT_NOT_IN_PREREQUISITE_STATE("55000", Category.USER),
+    WORKER_DECOMMISSIONED("55R01", Category.USER),
     QUERY_CANCELED("57014", Category.USER),
 
     /** A commit was sent, and whether it took effect is not known. */

@@ -86,6 +86,10 @@ public final class Worker implements AutoCloseable {
         return membership.isJoined();
     }
 
+    public boolean isDecommissioned() {
+        return membership.isDecommissioned();
+    }
+
     @Override
     public void close() {
         warmUpThread.interrupt();

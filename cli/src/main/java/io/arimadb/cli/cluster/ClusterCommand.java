@@ -2,6 +2,7 @@ package io.arimadb.cli.cluster;
 
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.worker.membership.IdentityFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -62,7 +63,11 @@ public final class ClusterCommand {
     void startCluster(@Mixin Directory directory, @Mixin Topology topology) throws IOException {
         LocalCluster cluster =
                 LocalCluster.configure(directory.path, topology.toOptions(), LaunchSettings.DEFAULT, false);
-        cluster.start();
+        for (LocalNode worker : cluster.start()) {
+            System.err.printf(
+                    "%s was decommissioned and is stopped. To add it again, empty %s.%n",
+                    worker.getSpec().getName(), worker.getDataDirectory());
+        }
         System.out.printf(
                 """
                 The cluster is running. To use it with psql and with the other arimadb commands:
@@ -97,6 +102,11 @@ public final class ClusterCommand {
         Map<String, @Nullable Object> row = new LinkedHashMap<>();
         row.put("role", spec.role().getName());
         row.put("id", spec.index());
+        row.put(
+                "worker_id",
+                spec.role() == Role.WORKER
+                        ? IdentityFile.readWorkerId(node.getDataDirectory()).orElse(null)
+                        : null);
         row.put("pid", pid);
         row.put("running", pid != null);
         row.put("sql_port", spec.role() == Role.COORDINATOR ? spec.sqlPort() : null);

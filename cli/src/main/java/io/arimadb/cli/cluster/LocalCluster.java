@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -68,17 +69,29 @@ public final class LocalCluster {
         }
     }
 
-    /** Launches the nodes that are down, and returns once every coordinator serves SQL and sees every worker. */
-    public void start() throws IOException {
+    /**
+     * Launches the nodes that are down, and returns once every coordinator serves SQL and sees every worker.
+     *
+     * @return the workers that the coordinators refused as decommissioned, which are stopped
+     */
+    public List<LocalNode> start() throws IOException {
         try (var _ = DirectoryLock.acquire(directory)) {
             nodes.forEach(LocalNode::launch);
         }
+        List<LocalNode> decommissionedWorkers = new ArrayList<>();
+        // Workers come first, so that the number that a coordinator must see is known.
         for (LocalNode node : nodes.reversed()) {
-            if (!Polling.waitUntil(() -> isReady(node), START_TIMEOUT)) {
+            int workerCount = nodes.size() - getSqlPorts().size() - decommissionedWorkers.size();
+            if (!Polling.waitUntil(() -> isReady(node, workerCount), START_TIMEOUT)) {
                 throw node.createFailure(
                         "is not ready after %d s: %s".formatted(START_TIMEOUT.toSeconds(), fetchHealth(node)));
             }
+            if (node.getSpec().role() == Role.WORKER && fetchHealth(node).isDecommissioned()) {
+                decommissionedWorkers.addFirst(node);
+            }
         }
+        decommissionedWorkers.forEach(LocalNode::stop);
+        return decommissionedWorkers;
     }
 
     /** Stops all processes and keeps their data. */
@@ -135,10 +148,11 @@ public final class LocalCluster {
     }
 
     /** Throws if any process has exited, since {@code node} may be waiting for it. */
-    private boolean isReady(LocalNode node) {
+    private boolean isReady(LocalNode node, int workerCount) {
         Health health = fetchHealth(node);
-        int workerCount = nodes.size() - getSqlPorts().size();
-        if (health.isHealthy() && Objects.requireNonNullElse(health.liveWorkerCount(), workerCount) >= workerCount) {
+        if (health.isDecommissioned()
+                || (health.isHealthy()
+                        && Objects.requireNonNullElse(health.liveWorkerCount(), workerCount) >= workerCount)) {
             return true;
         }
         for (LocalNode other : nodes) {

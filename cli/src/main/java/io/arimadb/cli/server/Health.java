@@ -23,6 +23,7 @@ public record Health(
         String status,
         @SerializedName("live_worker_count") @Nullable Integer liveWorkerCount) {
     static final String OK = "ok";
+    static final String DECOMMISSIONED = "decommissioned";
 
     private static final Gson GSON = new Gson();
     private static final int TIMEOUT_MILLIS = 10_000;
@@ -51,6 +52,10 @@ public record Health(
 
     public boolean isHealthy() {
         return OK.equals(status);
+    }
+
+    public boolean isDecommissioned() {
+        return DECOMMISSIONED.equals(status);
     }
 
     String toJson() {

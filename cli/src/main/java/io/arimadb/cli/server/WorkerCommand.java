@@ -71,11 +71,15 @@ public final class WorkerCommand implements Callable<Integer> {
         String description = "worker at " + config.advertisedAddress() + " with " + segmentCount + " segments";
         return node.runNode(httpPort, () -> {
             Worker worker = Worker.start(config);
-            return new NodeOptions.RunningNode(
-                    description,
-                    () -> Health.of(worker.isJoined() ? Health.OK : "not registered with a coordinator"),
-                    worker);
+            return new NodeOptions.RunningNode(description, () -> checkHealth(worker), worker);
         });
+    }
+
+    private static Health checkHealth(Worker worker) {
+        if (worker.isDecommissioned()) {
+            return Health.of(Health.DECOMMISSIONED);
+        }
+        return Health.of(worker.isJoined() ? Health.OK : "not registered with a coordinator");
     }
 
     private NodeAddress getAdvertisedAddress() throws UnknownHostException {

@@ -68,8 +68,10 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         WorkerEntry known = state.findWorkerByDiskId(diskId).orElse(null);
         if (known != null) {
             if (known.state() == WorkerState.REMOVED) {
-                throw createRefusal("worker %d was decommissioned; stop it, or empty its data directory to add it again"
-                        .formatted(known.id()));
+                throw new ArimadbException(
+                        ErrorCode.WORKER_DECOMMISSIONED,
+                        "worker %d was decommissioned; stop it, or empty its data directory to add it again"
+                                .formatted(known.id()));
             }
             if (known.address().equals(address)) {
                 return known.id();

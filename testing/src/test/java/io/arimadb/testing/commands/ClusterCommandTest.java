@@ -3,6 +3,7 @@ package io.arimadb.testing.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import com.google.gson.JsonObject;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.testing.Programs;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,33 @@ class ClusterCommandTest {
         assertThat(getStatus()).noneMatch(node -> node.get("running").getAsBoolean());
         runClusterCommand("start").checkSuccess();
         assertThat(Arimadb.runCommand(client, load, file).checkSuccess()).contains("Deleted 2 rows");
+    }
+
+    @Test
+    void startStopsDecommissionedWorkerUntilItsDirectoryIsEmpty() throws Exception {
+        runClusterCommand("start --port 0 --workers 2 --segments-per-worker 1 --replication-factor 1")
+                .checkSuccess();
+        JsonObject removed = getStatus().getLast();
+        try (Connection connection = LocalCluster.open(directory.resolve("my cluster"))
+                        .getEndpoint()
+                        .connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("SELECT arimadb_decommission_worker(" + removed.get("worker_id") + ")");
+            String query = "SELECT * FROM arimadb_workers WHERE address = '127.0.0.1:" + removed.get("rpc_port") + "'";
+            await().atMost(Duration.ofMinutes(3))
+                    .until(() -> !statement.executeQuery(query).next());
+
+            runClusterCommand("start").checkSuccess();
+            assertThat(runClusterCommand("start").stderr()).contains("worker-1 was decommissioned");
+            assertThat(getStatus())
+                    .extracting(node -> node.get("running").getAsBoolean())
+                    .containsExactly(true, true, false);
+
+            MoreFiles.deleteDirectoryContents(Path.of(removed.get("data_dir").getAsString()));
+            runClusterCommand("start").checkSuccess();
+            assertThat(getStatus().getLast().get("worker_id").getAsInt()).isEqualTo(3);
+            assertThat(statement.executeQuery(query).next()).isTrue();
+        }
     }
 
     private List<JsonObject> getStatus() throws IOException {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * The file that ties a data directory to one cluster and one worker. A directory without it counts as a new disk,
  * and so does one whose file is corrupt; the blocks in it remain usable as sources for repair.
  */
-final class IdentityFile {
+public final class IdentityFile {
     static final String FILE_NAME = "identity";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(IdentityFile.class);
@@ -30,10 +30,17 @@ final class IdentityFile {
 
     IdentityFile(Path dataDirectory) {
         file = dataDirectory.resolve(FILE_NAME);
-        identity = readIdentity()
+        identity = readIdentity(file)
                 .orElseGet(() -> writeIdentity(WorkerIdentity.newBuilder()
                         .setDiskId(UUID.randomUUID().toString())
                         .build()));
+    }
+
+    /** Returns the id that the worker of {@code dataDirectory} last registered with. The worker need not be running. */
+    public static Optional<Integer> readWorkerId(Path dataDirectory) {
+        return readIdentity(dataDirectory.resolve(FILE_NAME))
+                .map(WorkerIdentity::getWorkerId)
+                .filter(workerId -> workerId != 0);
     }
 
     WorkerIdentity getIdentity() {
@@ -50,11 +57,11 @@ final class IdentityFile {
         }
     }
 
-    private Optional<WorkerIdentity> readIdentity() {
+    private static Optional<WorkerIdentity> readIdentity(Path file) {
         try {
             return Files.exists(file) ? Optional.of(FORMAT.readMessage(file)) : Optional.empty();
         } catch (CorruptDataException e) {
-            LOGGER.warn("Registering as a new disk: {}", e.getMessage());
+            LOGGER.warn("The data directory counts as a new disk: {}", e.getMessage());
             return Optional.empty();
         } catch (IOException e) {
             throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read " + file + ": " + e, e);

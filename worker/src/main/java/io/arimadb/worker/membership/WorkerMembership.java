@@ -55,6 +55,7 @@ public final class WorkerMembership implements AutoCloseable {
     private final Supplier<List<SegmentUsage>> segmentUsage;
     private final LongSupplier lostBlockCount;
     private volatile long directoryVersion;
+    private volatile boolean decommissioned;
 
     /** Loads or creates the identity file in {@code dataDirectory}. Nothing is sent before {@link #joinCluster}. */
     public WorkerMembership(
@@ -90,6 +91,11 @@ public final class WorkerMembership implements AutoCloseable {
         return directoryVersion > 0;
     }
 
+    /** Returns whether a coordinator has refused this data directory because its worker was removed. */
+    public boolean isDecommissioned() {
+        return decommissioned;
+    }
+
     /** Returns this worker's id, or 0 before the first registration of its data directory. */
     public int getWorkerId() {
         return identityFile.getIdentity().getWorkerId();
@@ -116,6 +122,9 @@ public final class WorkerMembership implements AutoCloseable {
                 return;
             } catch (RuntimeException e) {
                 ArimadbException failure = RpcCalls.toException(e);
+                if (failure.getCode() == ErrorCode.WORKER_DECOMMISSIONED) {
+                    decommissioned = true;
+                }
                 if (failure.getCode() != loggedCode && !context.isCancelled()) {
                     LOGGER.warn("Retrying {}: {}", name, failure.getMessage());
                     loggedCode = failure.getCode();
