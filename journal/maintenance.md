@@ -30,7 +30,14 @@ workers itself.
 
 Merging whenever 8 small blocks exist would rewrite the growing block after every 7 inserts. Requiring the largest source to
 be at most half of the result makes the rewrites per row logarithmic. The first process test expected fewer than 8 files and
-timed out: under this rule about 12 one-row blocks can stay beside a merged one, so its bound was raised to 16.
+timed out. Its bound was raised to 16, on the argument that about 12 one-row blocks can stay beside a merged one.
+
+A separate check of that change found the argument wrong and the bound too loose. The planner merges the smallest blocks
+among themselves, so 8 one-row blocks never stay. An eighth block stays only if it is larger than the other seven together.
+A one-row file of 55 bytes counts as 3.4 rows, so the eighth needs 25 rows and a ninth 50 more, which the test's 60 rows
+cannot supply. The exact bound is 8: the first test was wrong by one, and the system was right. A cluster that was given
+2.5 s to settle after each of 60 inserts agreed: it had 8 blocks after 36, 43, 51 and 58 rows, and never more. The test now
+allows 8 files.
 
 A correction overlaps every block of a shuffled table. Counting the deleted rows exactly would cost a request for each
 block, so the fraction is estimated from key ranges. Skewed keys can defeat that estimate; the tombstone limit then rewrites

@@ -23,8 +23,11 @@ import org.junit.jupiter.api.Test;
 /** Checks through SQL and the workers' files that maintenance runs by itself in a cluster of real processes. */
 class MaintenanceProcessTest {
     private static final int INSERT_COUNT = 60;
-    /** Up to about 12 one-row blocks are together smaller than the merged block, and so stay beside it. */
-    private static final int MAX_COMPACTED_FILE_COUNT = 16;
+    /**
+     * The most blocks that compaction can leave: 7 of one row, and one that is larger than those together, which takes
+     * 25 rows. A ninth would have to be larger than all eight, which takes 50 more.
+     */
+    private static final int MAX_COMPACTED_FILE_COUNT = 8;
 
     @Test
     void rowsSurviveCompactionDiskReplacementAndDecommissioning() throws Exception {
