@@ -98,9 +98,19 @@ public final class CatalogState {
 
     /** Throws {@code UNDEFINED_TABLE} if there is no such table. */
     public TableSnapshot getTable(String name) {
-        return findTable(name)
-                .orElseThrow(() ->
-                        new ArimadbException(ErrorCode.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name)));
+        return findTable(name).orElseThrow(() -> createUndefinedTableException(name));
+    }
+
+    /** A table that was named after a file often has capitals, which an unquoted identifier loses. */
+    private ArimadbException createUndefinedTableException(String name) {
+        String hint = tables.keySet().stream()
+                .filter(name::equalsIgnoreCase)
+                .findFirst()
+                .map(
+                        "; did you mean \"%s\"? Names are case-sensitive, and unquoted identifiers become lower case"
+                                ::formatted)
+                .orElse("");
+        return new ArimadbException(ErrorCode.UNDEFINED_TABLE, "table \"%s\" does not exist%s".formatted(name, hint));
     }
 
     /** Returns the tables and replicas as a transaction sees them after {@code statements}, or throws as its commit would. */

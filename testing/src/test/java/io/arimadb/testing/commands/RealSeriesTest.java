@@ -1,0 +1,114 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Takes real electricity load from its file to a backtest, through psql and the command line. */
+class RealSeriesTest {
+    private static final Path DATA_DIRECTORY = Path.of("../../shared/data");
+
+    @BeforeAll
+    static void requirePsql() {
+        assumeTrue(Programs.canRun("psql", "--version"), "psql is not installed");
+    }
+
+    @Test
+    void twelveOrdersMatchTheSequentialFit() throws IOException {
+        Path file = getFile("vic_elec");
+        queryText("CREATE TABLE victoria (time timestamptz, demand float8, celsius real, day date, holiday boolean)");
+        assertThat(queryText("\\copy victoria FROM '" + file + "' csv header")).isEqualTo("COPY 52608");
+        String command = "fit --table victoria --value-column demand --orders (0..3,1,0..2) --json";
+
+        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command + " --chunk-rows 1024"));
+        List<JsonObject> sequential = Arimadb.parseRows(runCommand(command + " --sequential"));
+
+        assertThat(distributed).hasSize(12).zipSatisfy(sequential, (fit, reference) -> {
+            assertThat(fit.get("status").getAsString()).as("%s", fit).isEqualTo("complete");
+            assertThat(getEstimates(fit))
+                    .as("%s", fit.get("model"))
+                    .zipSatisfy(
+                            getEstimates(reference),
+                            (actual, expected) -> assertThat(actual).isCloseTo(expected, withinPercentage(1e-4)));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"vic_elec, Demand, 365, 4.6, 7.06", "taylor, demand_mw, 14, 1.2, 1.73"})
+    void doubleSeasonalModelMeetsItsDayAheadError(
+            String table, String column, int dayCount, double maxMape, String naiveMape) throws IOException {
+        runCommand("load --table " + table, getFile(table)).checkSuccess();
+
+        String fitId = queryText("""
+                SELECT fit_id FROM arima_fit('%1$s', '%2$s', '(2,0,1)(1,0,1)[48](0,1,1)[336]', chunk_rows => 1024,
+                    time_to => (SELECT time FROM %1$s ORDER BY time DESC OFFSET %3$s LIMIT 1))""".formatted(table, column, 48 * dayCount));
+
+        String backtest = " FROM arima_backtest(%s, 48, %s)".formatted(fitId, dayCount);
+        assertThat(Double.parseDouble(queryText("SELECT mape" + backtest))).isBetween(0.9 * maxMape, maxMape);
+        assertThat(queryText("SELECT round(naive_mape, 2)" + backtest)).isEqualTo(naiveMape);
+    }
+
+    @Test
+    void clockChangesFailByDefaultAndFitWithRowOptions() throws IOException {
+        runCommand("load --table AEP_hourly", getFile("AEP_hourly")).checkSuccess();
+        String fit = " FROM arima_fit('AEP_hourly', 'AEP_MW', '(2,0,0)(0,1,1)[24]', chunk_rows => 4096";
+
+        assertThat(runPsql("SELECT count(*) FROM AEP_hourly").stderr()).contains("did you mean \"AEP_hourly\"?");
+        assertThat(queryText("SELECT error" + fit + ")"))
+                .contains("2014-11-02 02:00:00", "4 duplicated", "on_duplicate");
+        assertThat(queryText("SELECT error" + fit + ", on_duplicate => 'mean')"))
+                .contains("2004-10-31 01:00:00", "27 gaps", "on_gap");
+        String fitId = queryText("SELECT fit_id" + fit + ", on_duplicate => 'mean', on_gap => 'interpolate')");
+
+        String storedFit = " FROM arima_fits WHERE fit_id = " + fitId;
+        assertThat(queryText("SELECT status, row_count, gap_count" + storedFit)).isEqualTo("complete|121296|27");
+        assertThat(queryText("SELECT row_count FROM arima_residuals(" + fitId + ", 'aep_residuals')"))
+                .isEqualTo("121296");
+        // The first 24 rows are differenced away, and the next 2 serve only as lags.
+        assertThat(Double.parseDouble(
+                        queryText("SELECT sum(residual * residual) / (count(*) - 26) FROM aep_residuals")))
+                .isCloseTo(
+                        Double.parseDouble(queryText("SELECT residual_variance" + storedFit)), withinPercentage(1e-6));
+    }
+
+    private static List<Double> getEstimates(JsonObject fit) {
+        List<JsonElement> estimates =
+                new ArrayList<>(fit.getAsJsonArray("ar_params").asList());
+        estimates.addAll(fit.getAsJsonArray("ma_params").asList());
+        estimates.add(fit.get("log_likelihood"));
+        return estimates.stream().map(JsonElement::getAsDouble).toList();
+    }
+
+    /** Skips the calling test if the file is absent. */
+    private static Path getFile(String name) {
+        Path file = DATA_DIRECTORY.resolve(name + ".csv");
+        assumeTrue(Files.exists(file), file + " is absent");
+        return file;
+    }
+
+    private static String queryText(String sql) {
+        return runPsql(sql).checkSuccess().strip();
+    }
+
+    private static Programs.Result runPsql(String sql) {
+        return Programs.run(ProcessCluster.getShared().getClientEnvironment(), List.of("psql", "-XAt", "-c", sql));
+    }
+
+    private static Programs.Result runCommand(String command, Object... arguments) throws IOException {
+        return Arimadb.runCommand(ProcessCluster.getShared().getClientEnvironment(), command, arguments);
+    }
+}
