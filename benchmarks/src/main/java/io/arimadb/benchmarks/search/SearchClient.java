@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 /** What an analyst does with one generated table, over SQL. {@code table} is a plain identifier. */
 public record SearchClient(Connection connection, String table) {
     /**
+     * The outcome of one search.
+     *
      * @param seconds from submission until all models are durable and received
      * @param standardErrors for each model, those of its non-seasonal AR and MA coefficients
      */

@@ -24,6 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The part of a catalog that does not depend on how records reach the log: numbering, outcomes and listeners. */
+@SuppressWarnings("UndefinedEquals") // Watches are compared by identity.
 public abstract class AbstractCatalog implements Catalog {
     private static final Logger LOGGER = LoggerFactory.getLogger(AbstractCatalog.class);
 

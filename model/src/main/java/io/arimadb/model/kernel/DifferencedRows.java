@@ -50,7 +50,7 @@ final class DifferencedRows {
     int loadTile(long firstStep, int stepCount, int lag) {
         if (firstStep - lag < blockFirstStep || firstStep + stepCount > blockEndStep) {
             maxLag = Math.max(maxLag, lag);
-            long tileCount = 1 + MIN_STEPS_PER_LAG * (maxLag + totalDifferenceLag) / MAX_TILE_LENGTH;
+            long tileCount = 1 + (long) MIN_STEPS_PER_LAG * (maxLag + totalDifferenceLag) / MAX_TILE_LENGTH;
             blockFirstStep = firstStep - maxLag;
             blockEndStep = Math.min(
                     sourceStepCount, (Math.floorDiv(firstStep, MAX_TILE_LENGTH) + tileCount) * MAX_TILE_LENGTH);

@@ -5,6 +5,6 @@ package io.arimadb.model.series;
  *
  * @param firstRowIndex the index in the series of the chunk's first value
  * @param history the {@code min(task.historyLength(), firstRowIndex)} values before the chunk, oldest first
- * @param chunkInput this chunk's element of the caller's {@code chunkInputs}
+ * @param chunkInput this chunk's element of the list that was passed to {@link ChunkedSeries#runTask}
  */
 public record TaskInput(ChunkTask task, long firstRowIndex, double[] history, double[] chunkInput) {}

@@ -4,6 +4,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.hipparchus.analysis.differentiation.DSFactory;
 import org.hipparchus.analysis.differentiation.DerivativeStructure;
@@ -14,8 +15,8 @@ final class TextbookObjective {
 
     static Evaluation evaluate(double[] values, Order order, double[] coefficients) {
         DSFactory factory = new DSFactory(coefficients.length, 2);
-        TreeMap<Integer, DerivativeStructure> ar = new TreeMap<>(Map.of(0, factory.constant(1)));
-        TreeMap<Integer, DerivativeStructure> ma = new TreeMap<>(ar);
+        NavigableMap<Integer, DerivativeStructure> ar = new TreeMap<>(Map.of(0, factory.constant(1)));
+        NavigableMap<Integer, DerivativeStructure> ma = new TreeMap<>(ar);
         double[] series = values;
         int index = 0;
         for (Factor factor : order.factors()) {
@@ -50,7 +51,7 @@ final class TextbookObjective {
         return toEvaluation(sse, lastResiduals);
     }
 
-    private static TreeMap<Integer, DerivativeStructure> multiplyByFactor(
+    private static NavigableMap<Integer, DerivativeStructure> multiplyByFactor(
             Map<Integer, DerivativeStructure> polynomial,
             DSFactory factory,
             double[] coefficients,
@@ -58,7 +59,7 @@ final class TextbookObjective {
             int degree,
             int period,
             int sign) {
-        TreeMap<Integer, DerivativeStructure> product = new TreeMap<>(polynomial);
+        NavigableMap<Integer, DerivativeStructure> product = new TreeMap<>(polynomial);
         for (int i = 0; i < degree; i++) {
             DerivativeStructure weight = factory.variable(firstIndex + i, coefficients[firstIndex + i])
                     .multiply(sign);

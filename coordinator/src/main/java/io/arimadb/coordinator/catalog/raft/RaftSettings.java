@@ -17,7 +17,7 @@ final class RaftSettings {
     static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(600);
     static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
 
-    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofMillis(1000);
+    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
     private RaftSettings() {}
 
