@@ -1,6 +1,7 @@
 package io.arimadb.worker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.model.kernel.KernelWarmUp;
 import io.arimadb.rpc.RpcChannels;
@@ -14,16 +15,21 @@ import io.arimadb.worker.block.BlockStore;
 import io.arimadb.worker.chunk.ChunkSegment;
 import io.arimadb.worker.chunk.ChunkService;
 import io.arimadb.worker.chunk.ChunkStore;
+import io.arimadb.worker.chunk.RedistributionWarmUp;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One worker process: a machine's segments, with their blocks and chunks, behind one RPC port. */
 public final class Worker implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final long WARM_UP_BLOCK_BYTES = 16 << 20;
+    private static final long REDISTRIBUTION_WARM_UP_BLOCK_BYTES = 48 << 20;
 
     private final FairExecutor executor =
             new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
@@ -34,7 +40,7 @@ public final class Worker implements AutoCloseable {
     private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
-    private final Thread warmUpThread;
+    private final List<Thread> warmUpThreads;
 
     private Worker(WorkerConfig config) {
         int segmentCount = config.segmentCount();
@@ -62,14 +68,15 @@ public final class Worker implements AutoCloseable {
                 blocks::getLostBlockCount);
         List<BindableService> services = List.of(
                 new BlockService(blocks, membership.getDiskId(), peers, executor),
-                new ChunkService(chunkStore, blocks, peers, executor));
+                new ChunkService(chunkStore, blocks::open, peers, executor));
         server = RpcServer.start(
                 config.bindAddress().host(),
                 config.bindAddress().port(),
                 config.tls(),
                 WorkerIdCheck.interceptServices(membership::getWorkerId, services));
         membership.joinCluster(config.coordinators());
-        warmUpThread = Thread.ofPlatform().name("warm-up").daemon().start(this::warmUp);
+        Thread.Builder threads = Thread.ofPlatform().name("warm-up-", 0).daemon();
+        warmUpThreads = List.of(threads.start(this::warmUp), threads.start(() -> warmUpRedistribution(config)));
     }
 
     /** Starts serving, and joins the cluster in the background. */
@@ -92,8 +99,8 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
-        warmUpThread.interrupt();
-        Uninterruptibles.joinUninterruptibly(warmUpThread);
+        warmUpThreads.forEach(Thread::interrupt);
+        warmUpThreads.forEach(Uninterruptibles::joinUninterruptibly);
         membership.close();
         server.close();
         channels.close();
@@ -106,16 +113,33 @@ public final class Worker implements AutoCloseable {
     /** Prepares code and memory for long series, once this worker stores enough rows to expect them. */
     private void warmUp() {
         try {
-            while (getSegmentUsage().stream()
-                            .mapToLong(SegmentUsage::getDiskUsedBytes)
-                            .sum()
-                    < WARM_UP_BLOCK_BYTES) {
-                Thread.sleep(Duration.ofMillis(250));
-            }
+            waitForBlocks(WARM_UP_BLOCK_BYTES);
             KernelWarmUp.startInBackground();
             chunkStore.maintainMemoryReserve();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void warmUpRedistribution(WorkerConfig config) {
+        try {
+            waitForBlocks(REDISTRIBUTION_WARM_UP_BLOCK_BYTES);
+            new RedistributionWarmUp(config.dataDirectory().resolve("warm-up"), config.tls(), executor)
+                    .runRounds(chunkStore);
+            LOGGER.info("Redistribution warm-up finished");
+        } catch (ArimadbException e) {
+            LOGGER.info("Redistribution warm-up stopped: {}", e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void waitForBlocks(long byteCount) throws InterruptedException {
+        while (getSegmentUsage().stream()
+                        .mapToLong(SegmentUsage::getDiskUsedBytes)
+                        .sum()
+                < byteCount) {
+            Thread.sleep(Duration.ofMillis(250));
         }
     }
 

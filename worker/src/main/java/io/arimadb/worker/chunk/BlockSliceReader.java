@@ -15,7 +15,6 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.codec.ByteWriter;
-import io.arimadb.worker.block.BlockStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,15 +24,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The sending side of a redistribution: counts and reads key ranges of this worker's blocks. */
 final class BlockSliceReader {
-    private final BlockStore blockStore;
+    private final Function<BlockId, Block> blockOpener;
     private final FairExecutor executor;
 
-    BlockSliceReader(BlockStore blockStore, FairExecutor executor) {
-        this.blockStore = blockStore;
+    BlockSliceReader(Function<BlockId, Block> blockOpener, FairExecutor executor) {
+        this.blockOpener = blockOpener;
         this.executor = executor;
     }
 
@@ -41,7 +41,7 @@ final class BlockSliceReader {
         List<KeyRange> intervals = ChunkMessages.listIntervals(request.getGridsList());
         AtomicLongArray rowCounts = new AtomicLongArray(intervals.size());
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
-            Block block = blockStore.open(source.id);
+            Block block = blockOpener.apply(source.id);
             BlockReader reader = Scratch.acquire().reader();
             for (int i = 0; i < intervals.size(); i++) {
                 if (intervals.get(i).overlaps(block.getKeyRange())) {
@@ -72,7 +72,7 @@ final class BlockSliceReader {
         Scratch scratch = Scratch.acquire();
         ByteWriter output = scratch.output();
         for (SourceBlock source : listBlocks(request.getBlocksList())) {
-            Block block = blockStore.open(source.id);
+            Block block = blockOpener.apply(source.id);
             for (int i = 0; i < ranges.size(); i++) {
                 int offset = output.size();
                 scratch.reader()

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 
 /**
  * Holds rows in transit in pooled buffers. Newly allocated ones would live long enough for the garbage collector to copy
@@ -16,10 +16,17 @@ import java.util.concurrent.ArrayBlockingQueue;
  */
 final class BufferLease {
     private static final int BUFFER_BYTES = 16 << 10;
-    private static final long POOL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 512 << 20);
-    private static final Queue<byte[]> POOL = new ArrayBlockingQueue<>((int) (POOL_BYTES / BUFFER_BYTES));
+    private static final long POOL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 128 << 20);
+    private static final BlockingQueue<byte[]> POOL = new ArrayBlockingQueue<>((int) (POOL_BYTES / BUFFER_BYTES));
 
     private final List<byte[]> buffers = new ArrayList<>();
+
+    /** Allocates all pooled buffers ahead of their first use. */
+    static void fillPool() {
+        for (int count = POOL.remainingCapacity(); count > 0; count--) {
+            POOL.offer(new byte[BUFFER_BYTES]);
+        }
+    }
 
     /** Returns the next {@code byteCount} bytes of {@code input}, which are valid until {@link #releaseBuffers}. */
     ByteString readBytes(InputStream input, int byteCount) throws IOException {

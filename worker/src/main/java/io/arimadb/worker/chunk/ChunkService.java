@@ -23,8 +23,10 @@ import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
-import io.arimadb.worker.block.BlockStore;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.block.Block;
 import io.grpc.stub.StreamObserver;
+import java.util.function.Function;
 
 /** The worker's side of {@code chunks.proto}. */
 public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
@@ -38,12 +40,13 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final RowFetcher fetcher;
     private final ChunkBuilder builder;
 
-    public ChunkService(ChunkStore store, BlockStore blockStore, WorkerDirectory directory, FairExecutor executor) {
+    public ChunkService(
+            ChunkStore store, Function<BlockId, Block> blockOpener, WorkerDirectory directory, FairExecutor executor) {
         this.store = store;
         this.executor = executor;
         this.peers = new ChunkClient(directory, new WorkerHealth());
         this.blockWriter = new BlockWriter(directory);
-        this.sliceReader = new BlockSliceReader(blockStore, executor);
+        this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);
         this.builder = new ChunkBuilder(store, sliceReader, fetcher, executor);
     }

@@ -69,9 +69,16 @@ public final class ChunkStore implements AutoCloseable {
     /** Keeps the memory pool's reserve full whenever no chunk is in use, until the thread is interrupted. */
     public void maintainMemoryReserve() throws InterruptedException {
         while (true) {
-            if (System.nanoTime() - lastUseNanos < IDLE_DELAY.toNanos() || !pool.growReserve()) {
+            waitUntilIdle();
+            if (!pool.growReserve()) {
                 Thread.sleep(IDLE_DELAY);
             }
+        }
+    }
+
+    void waitUntilIdle() throws InterruptedException {
+        while (System.nanoTime() - lastUseNanos < IDLE_DELAY.toNanos()) {
+            Thread.sleep(IDLE_DELAY);
         }
     }
 
