@@ -2,18 +2,21 @@ package io.arimadb.benchmarks.search;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.gson.Gson;
 import io.arimadb.benchmarks.BenchmarkCluster;
 import io.arimadb.benchmarks.Measurements;
 import io.arimadb.benchmarks.search.SearchClient.SearchResult;
+import io.arimadb.common.Blocking;
 import io.arimadb.model.generator.SeriesSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,20 @@ public final class SearchBenchmark implements Callable<Integer> {
             description = "Lay each series out with these orders, such as (4,1,0), instead of a cold search.")
     private @Nullable String preparationOrders;
 
+    @Option(names = "--repeats", description = "Times each series this often, discarding its layout in between.")
+    private int repeatCount = 1;
+
+    @Option(names = "--warm-searches", description = "Warm searches after each cold one.")
+    private int warmCount = 1;
+
+    @Option(
+            names = "--pause",
+            description = "Seconds to wait before the warm searches, during which second copies are made.")
+    private int pauseSeconds;
+
+    @Option(names = "--keep", description = "Keep the tables, and reuse those that exist.")
+    private boolean keepsTables;
+
     @Option(names = "--skip-writes", description = "Do not time searches after writes.")
     private boolean skipsWrites;
 
@@ -54,31 +71,50 @@ public final class SearchBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, IOException {
         try (Connection connection = cluster.connect()) {
-            SearchClient client = new SearchClient(connection, "bench_search");
             for (int runIndex = 0; runIndex < runCount; runIndex++) {
-                runSeries(client, runIndex);
+                SeriesSpec spec = series.createSpec(runIndex);
+                SearchClient client = prepareTable(connection, spec);
+                for (int repeatIndex = 0; repeatIndex < repeatCount; repeatIndex++) {
+                    if (keepsTables || repeatIndex > 0) {
+                        client.invalidateLayout(spec.rowCount());
+                    }
+                    runSeries(client, spec, runIndex == 0 && repeatIndex == 0);
+                }
+                if (!keepsTables) {
+                    client.dropTable();
+                }
             }
-            client.dropTable();
         }
         measurements.printSummary();
         return 0;
     }
 
-    private void runSeries(SearchClient client, int runIndex) throws SQLException, IOException {
-        SeriesSpec spec = series.createSpec(runIndex);
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        client.generateTable(spec);
-        System.out.printf("generated %d rows with seed %d in %s%n", spec.rowCount(), spec.seed(), stopwatch);
+    private SearchClient prepareTable(Connection connection, SeriesSpec spec) throws SQLException {
+        String table = Ascii.toLowerCase("bench_%s_%s_%s".formatted(series.shape, spec.rowCount(), spec.seed()));
+        SearchClient client = new SearchClient(connection, table);
+        if (!keepsTables
+                || !connection.getMetaData().getTables(null, null, table, null).next()) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            client.generateTable(spec);
+            System.out.printf("generated %d rows with seed %d in %s%n", spec.rowCount(), spec.seed(), stopwatch);
+        }
+        return client;
+    }
+
+    private void runSeries(SearchClient client, SeriesSpec spec, boolean isFirst) throws SQLException, IOException {
         if (preparationOrders != null) {
             client.runSearch(preparationOrders);
         }
         String state = preparationOrders == null ? "cold" : "warm after " + preparationOrders;
-        List<ModelRow> models = timeSearch(client, runIndex == 0 ? "first " + state : state, spec.rowCount());
-        checkState(timeSearch(client, "warm", spec.rowCount()).equals(models), "the warm search gave other models");
+        List<ModelRow> models = timeSearch(client, isFirst ? "first " + state : state, spec.rowCount());
+        Blocking.sleep(Duration.ofSeconds(pauseSeconds));
+        for (int i = 0; i < warmCount; i++) {
+            checkState(timeSearch(client, "warm", spec.rowCount()).equals(models), "the warm search gave other models");
+        }
         if (!skipsWrites) {
             timeSearchesAfterWrites(client, spec.rowCount(), models);
         }
-        if (modelsFile != null && runIndex == 0) {
+        if (modelsFile != null && isFirst) {
             Files.writeString(modelsFile, new Gson().toJson(models));
         }
         if (verifies) {
