@@ -33,7 +33,7 @@ boxing took the writer from 9-15 to 27-46.
 
 ## End to end
 
-`io.arimadb.benchmarks.CopyBenchmark`: 2e7 rows through pgJDBC to three replicas, commit included. Each range is four
+`arimadb bench copy`: 2e7 rows through pgJDBC to three replicas, commit included. Each range is four
 consecutive runs on one cluster with a 0.9 GB coordinator heap; the versions were not alternated.
 
 | | Before | After | After, on a second cluster |

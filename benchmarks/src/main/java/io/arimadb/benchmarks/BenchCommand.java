@@ -1,7 +1,10 @@
 package io.arimadb.benchmarks;
 
 import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
+import io.arimadb.benchmarks.faults.FaultBenchmark;
 import io.arimadb.benchmarks.kernel.KernelCommand;
+import io.arimadb.benchmarks.load.CopyBenchmark;
+import io.arimadb.benchmarks.peer.PeerBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
 import io.arimadb.cli.Main;
@@ -15,7 +18,15 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,
-        subcommands = {SearchBenchmark.class, SequentialBenchmark.class, AnalystsBenchmark.class, KernelCommand.class})
+        subcommands = {
+            SearchBenchmark.class,
+            SequentialBenchmark.class,
+            AnalystsBenchmark.class,
+            FaultBenchmark.class,
+            CopyBenchmark.class,
+            PeerBenchmark.class,
+            KernelCommand.class
+        })
 public final class BenchCommand {
     private BenchCommand() {}
 

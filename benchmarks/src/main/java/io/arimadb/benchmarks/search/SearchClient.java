@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 
 /** What an analyst does with one generated table, over SQL. {@code table} is a plain identifier. */
 public record SearchClient(Connection connection, String table) {
+    public static final String TWELVE_ORDERS = "(0..3,1,0..2)";
+
     /**
      * The outcome of one search.
      *
@@ -124,7 +126,7 @@ public record SearchClient(Connection connection, String table) {
         execute("DELETE FROM %s WHERE ts < 0 OR ts >= %s".formatted(table, bucketWidth));
     }
 
-    private long queryLong(String sql) throws SQLException {
+    public long queryLong(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             ResultSet rows = statement.executeQuery(sql);
             rows.next();

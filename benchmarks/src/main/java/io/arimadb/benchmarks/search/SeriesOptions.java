@@ -15,7 +15,7 @@ final class SeriesOptions {
     long seed = 1;
 
     @Option(names = "--orders", description = "The orders of a search.")
-    String orders = "(0..3,1,0..2)";
+    String orders = SearchClient.TWELVE_ORDERS;
 
     SeriesSpec createSpec(int runIndex) {
         return shape.createSpec((long) rowCount, seed + runIndex);
