@@ -1,0 +1,157 @@
+package io.arimadb.worker.chunk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.proto.BlockRun;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockEncoder;
+import io.arimadb.worker.block.BlockStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three workers store the same block, and worker 0 builds its chunks. */
+class RedistributionTest {
+    private static final int CHUNK_ROW_COUNT = 40_001;
+    private static final int KEY_STEP = 60;
+    private static final BlockId BLOCK_ID = new BlockId(1, 0);
+
+    private final double[] values =
+            new SplittableRandom(1).doubles(3L * CHUNK_ROW_COUNT).toArray();
+    private final Closer closer = Closer.create();
+    private final RpcChannels channels = new RpcChannels(null);
+    private final WorkerDirectory workers = new WorkerDirectory(channels);
+    private final List<Path> dataDirectories = new ArrayList<>();
+    private final List<BlockStore> blockStores = new ArrayList<>();
+    private final List<ChunkStore> chunkStores = new ArrayList<>();
+
+    @BeforeEach
+    void startWorkers(@TempDir Path rootDirectory) {
+        FairExecutor executor = new FairExecutor("compute", 2);
+        closer.register(executor::close);
+        closer.register(channels::close);
+        Map<Integer, NodeAddress> addresses = new HashMap<>();
+        for (int workerId = 0; workerId < 3; workerId++) {
+            Path directory = rootDirectory.resolve("worker-" + workerId);
+            BlockStore blocks = new BlockStore(List.of(directory), 0);
+            closer.register(blocks::close);
+            blocks.write(encodeBlock());
+            ChunkStore chunks =
+                    new ChunkStore(List.of(new ChunkSegment(directory.resolve("chunks"), 8 << 20, () -> 0)));
+            closer.register(chunks::close);
+            RpcServer server = RpcServer.start(
+                    "localhost", 0, null, List.of(new ChunkService(chunks, blocks::open, workers, executor)));
+            closer.register(server::close);
+            addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
+            dataDirectories.add(directory);
+            blockStores.add(blocks);
+            chunkStores.add(chunks);
+        }
+        workers.update(addresses);
+    }
+
+    @AfterEach
+    void stopWorkers() throws IOException {
+        closer.close();
+    }
+
+    @Test
+    void fetchesThroughRelay() {
+        assertChunksAreExact(BlockSource.newBuilder().addWorkerIds(2).setRelayWorkerId(1));
+    }
+
+    @Test
+    void skipsCorruptLocalAndRemoteReplicas() throws IOException {
+        corruptBlock(0);
+        corruptBlock(1);
+
+        assertChunksAreExact(BlockSource.newBuilder().addAllWorkerIds(List.of(0, 1, 2)));
+
+        assertThat(blockStores.getFirst().contains(BLOCK_ID)).isFalse();
+    }
+
+    private void assertChunksAreExact(BlockSource.Builder source) {
+        source.addBlocks(
+                BlockRun.newBuilder().setTransactionId(BLOCK_ID.transactionId()).addSequences(BLOCK_ID.sequence()));
+        for (int firstRow = 0; firstRow < values.length; firstRow += CHUNK_ROW_COUNT) {
+            long[] keys = LongStream.range(firstRow, (long) firstRow + CHUNK_ROW_COUNT)
+                    .map(row -> row * KEY_STEP)
+                    .toArray();
+            ChunkId id = ChunkId.newBuilder()
+                    .setColumnIndex(1)
+                    .setInterval(BlockMessages.toMessage(new KeyRange(keys[0] - 7, keys[keys.length - 1])))
+                    .build();
+            BuildChunksRequest request = BuildChunksRequest.newBuilder()
+                    .addSources(source)
+                    .addChunks(PlannedChunk.newBuilder().setId(id).setStoredRowCount(CHUNK_ROW_COUNT))
+                    .build();
+
+            new ChunkClient(workers, new WorkerHealth()).call(0, stub -> stub.buildChunks(request));
+
+            ChunkView view = ChunkStore.toWholeView(id);
+            Readings readings = chunkStores
+                    .getFirst()
+                    .readChunk(view, ChunkContents::toReadings)
+                    .orElseThrow();
+            assertThat(readings.keys()).isEqualTo(keys);
+            assertThat(readings.values()).isEqualTo(Arrays.copyOfRange(values, firstRow, firstRow + CHUNK_ROW_COUNT));
+            assertThat(chunkStores
+                            .getFirst()
+                            .readChunk(view, ChunkContents::getDescription)
+                            .map(ChunkMessages::toStatistics))
+                    .contains(readings.describe(OnDuplicate.ERROR));
+        }
+    }
+
+    private byte[] encodeBlock() {
+        RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION));
+        for (int row = 0; row < values.length; row++) {
+            rows.appendLong(0, (long) row * KEY_STEP);
+            rows.appendDouble(1, values[row]);
+            rows.endRow();
+        }
+        return BlockEncoder.encode(BLOCK_ID, rows.build(), 0).bytes();
+    }
+
+    private void corruptBlock(int workerId) throws IOException {
+        try (Stream<Path> files = Files.list(dataDirectories.get(workerId).resolve("blocks"))) {
+            Path file = files.findFirst().orElseThrow();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(file, bytes, StandardOpenOption.WRITE);
+        }
+    }
+}
