@@ -118,7 +118,7 @@ public final class SearchBenchmark implements Callable<Integer> {
             Files.writeString(modelsFile, new Gson().toJson(models));
         }
         if (verifies) {
-            SequentialBenchmark.fitAndCompare(spec, series.orders, models, true);
+            SequentialBenchmark.compareModels(SequentialBenchmark.fitModels(spec, series.orders, true), models);
         }
     }
 

@@ -38,15 +38,14 @@ public final class SequentialBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<ModelRow> models = modelsFile == null
-                ? List.of()
-                : List.of(new Gson().fromJson(Files.readString(modelsFile), ModelRow[].class));
-        fitAndCompare(series.createSpec(0), series.orders, models, fitsOrdersInParallel);
+        List<ModelRow> references = fitModels(series.createSpec(0), series.orders, fitsOrdersInParallel);
+        if (modelsFile != null) {
+            compareModels(references, List.of(new Gson().fromJson(Files.readString(modelsFile), ModelRow[].class)));
+        }
         return 0;
     }
 
-    /** Throws unless {@code clusterModels} is empty or matches the sequential fit of every order. */
-    static void fitAndCompare(SeriesSpec spec, String orders, List<ModelRow> clusterModels, boolean isParallel) {
+    static List<ModelRow> fitModels(SeriesSpec spec, String orders, boolean isParallel) {
         try (Arena arena = Arena.ofShared()) {
             MemorySegment values = generateValues(spec, arena);
             Stopwatch stopwatch = Stopwatch.createStarted();
@@ -55,13 +54,16 @@ public final class SequentialBenchmark implements Callable<Integer> {
                     .map(order -> ModelRow.fromModel(Estimator.fitSequential(values, order, FitOptions.DEFAULT)))
                     .toList();
             System.out.printf("sequential fit: %.3f s%n", stopwatch.elapsed().toNanos() / 1e9);
-            if (!clusterModels.isEmpty()) {
-                references.forEach(reference -> compareModels(reference, clusterModels));
-            }
+            return references;
         }
     }
 
-    private static void compareModels(ModelRow reference, List<ModelRow> clusterModels) {
+    /** Throws unless {@code clusterModels} has a match for each of {@code references}. */
+    static void compareModels(List<ModelRow> references, List<ModelRow> clusterModels) {
+        references.forEach(reference -> compareModel(reference, clusterModels));
+    }
+
+    private static void compareModel(ModelRow reference, List<ModelRow> clusterModels) {
         ModelRow model = clusterModels.stream()
                 .filter(candidate -> candidate.model().equals(reference.model()))
                 .collect(MoreCollectors.onlyElement());
