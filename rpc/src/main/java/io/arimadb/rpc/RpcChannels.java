@@ -8,8 +8,9 @@ import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,12 +63,13 @@ public final class RpcChannels implements AutoCloseable {
 
     private static ChannelCredentials createCredentials(TlsFiles tls) {
         try {
-            return TlsChannelCredentials.newBuilder()
+            // One context for all channels: generic credentials would parse the files again for each peer.
+            return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
                     .keyManager(
                             tls.getNodeCertificate().toFile(), tls.getNodeKey().toFile())
                     .trustManager(tls.getCaCertificate().toFile())
-                    .build();
-        } catch (IOException e) {
+                    .build());
+        } catch (IOException | IllegalArgumentException e) {
             throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read the TLS files: " + e.getMessage(), e);
         }
     }
