@@ -29,6 +29,6 @@ sealed interface Event {
 
     record Failure(String table, Interval interval, String sqlState, String message) implements Event {}
 
-    /** An operation that did not succeed within the progress timeout. */
+    /** An operation that must succeed, and was given up. */
     record Timeout(String table, String message) implements Event {}
 }

@@ -1,5 +1,7 @@
 package io.arimadb.testing.history;
 
+import java.util.Map;
+import com.google.common.collect.ImmutableListMultimap;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.common.Blocking;
 import java.sql.SQLException;
@@ -109,21 +111,29 @@ final class WorkloadClient implements AutoCloseable {
         sendAndIgnoreFailure(search.table(), () -> readFits(search.table(), search.requestId(), sql));
     }
 
-    /** Waits for the search, then reads every fit with its request id, and its passes. */
+    /** Waits for the search, submits it again, which must succeed even if its table is gone, and reads its passes. */
     void readFinalState(Event.Submission search) {
         String table = search.table();
-        session.sendWithRetries(table, () -> {
+        Optional<List<Event.Pass>> passes = session.sendWithRetries(table, () -> {
             readFits(table, search.requestId(), formatWait(search));
-            readFits(
-                    table,
-                    search.requestId(),
-                    "SELECT * FROM arima_fits WHERE request_id = '" + search.requestId() + "'");
+            readFits(table, search.requestId(), search.spec().formatSubmission(table, search.requestId()));
             return session.executeQuery(
                     "SELECT DISTINCT fit_id, chunks_merged, rows_merged FROM arima_iterations WHERE search_id = "
                             + search.searchId(),
                     row -> recordEvent(new Event.Pass(table, row.getLong(1), row.getLong(2), row.getLong(3))));
         });
-    }
+    if (passes.isEmpty()) {
+recorder.accept(new Event.Timeout(table, "cannot read the final state of " + search));
+}
+}
+
+/** Lists all fits at once, which reveals a second search with one request id. */
+void listFits(List<Event.Submission> searches) {
+long start = Interval.readClock();
+session.sendWithRetries("", () -> session.executeQuery("SELECT * FROM arima_fits WHERE request_id IS NOT NULL", row -> Map.entry(row.getString("request_id"), ObservedFit.read(row))))
+.map(ImmutableListMultimap::copyOf)
+.ifPresent(fits -> searches.forEach(search -> recorder.accept(new Event.Poll(search.table(), Interval.measureFrom(start), search.requestId(), fits.get(search.requestId())))));
+}
 
     @Override
     public void close() {
