@@ -92,6 +92,11 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
+    public Optional<Long> findSearchId(String owner, String requestId) {
+        return catalog.read().findSearchOfRequest(owner, requestId).map(Search::id);
+    }
+
+    @Override
     public List<FitRow> waitForSearch(long searchId, Consumer<List<FitRow>> progressListener) {
         while (true) {
             CatalogState state = catalog.waitUntil(

@@ -5,6 +5,7 @@ import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
 public interface FitService {
     /** Validates the request, pins the table's snapshot and returns the search id. */
     long submitSearch(SearchRequest request);
+
+    /** Returns the id of the search that {@code owner} submitted with {@code requestId}. */
+    Optional<Long> findSearchId(String owner, String requestId);
 
     /**
      * Returns the search's fits, in id order, once all have finished.

@@ -6,6 +6,7 @@ import static io.arimadb.sql.query.relation.Parameter.createRequired;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
@@ -15,6 +16,7 @@ import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import java.util.Optional;
 
@@ -88,14 +90,17 @@ final class SearchArguments {
 
     private static Optional<Long> findKey(FunctionCall call, String name) {
         return call.findArgument(name, String.class).map(text -> {
+            Optional<ColumnType> originalType = findOriginalTimeType(call);
+            if (originalType.isPresent()) {
+                return parseKey(call, originalType.get(), text);
+            }
             Column column = call.scope()
                     .getTables()
                     .getTable(call.getArgument("source_table", String.class))
                     .schema()
                     .getTimeColumn();
             try {
-                return ColumnTypes.toKey(ColumnTypes.toPgType(column.type())
-                        .parseText(text, call.scope().getContext().getTimeZone()));
+                return parseKey(call, column.type(), text);
             } catch (ArimadbException e) {
                 throw new ArimadbException(
                         e.getCode(),
@@ -104,5 +109,19 @@ final class SearchArguments {
                         e);
             }
         });
+    }
+
+    /** A repeated {@code request_id} must find its search even if the table has since been dropped or replaced. */
+    private static Optional<ColumnType> findOriginalTimeType(FunctionCall call) {
+        FitService fits = call.scope().getFits();
+        return call.findArgument("request_id", String.class)
+                .flatMap(
+                        requestId -> fits.findSearchId(call.scope().getContext().getUser(), requestId))
+                .map(searchId -> fits.getSearchFits(searchId).getFirst().timeColumnType());
+    }
+
+    private static long parseKey(FunctionCall call, ColumnType timeType, String text) {
+        return ColumnTypes.toKey(ColumnTypes.toPgType(timeType)
+                .parseText(text, call.scope().getContext().getTimeZone()));
     }
 }

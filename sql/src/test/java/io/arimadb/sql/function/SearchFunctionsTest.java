@@ -59,6 +59,16 @@ class SearchFunctionsTest extends SqlTestBase {
     }
 
     @Test
+    void repeatsARequestWithTimeBoundsAfterItsTableIsDropped() throws SQLException {
+        execute("CREATE TABLE dropped_source AS SELECT * FROM t");
+        String sql =
+                "SELECT * FROM arima_fit('dropped_source', 'value', '(1,0,0)', time_from => 100, request_id => 'dropped')";
+        List<String> fits = queryRows(sql);
+        execute("DROP TABLE dropped_source");
+        assertThat(queryRows(sql)).hasSize(1).isEqualTo(fits);
+    }
+
+    @Test
     void listsASubmittedSearchUntilItIsDeleted() throws SQLException {
         String submitSql =
                 "SELECT DISTINCT search_id FROM arima_submit('t', 'value', '(1..2,0,1)', request_id => 'listed')";

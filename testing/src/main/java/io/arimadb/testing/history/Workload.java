@@ -72,7 +72,7 @@ public final class Workload implements AutoCloseable {
                                     .toList(),
                     client::scanTableWithRetries);
             runUntilTimeout(searches, client::readFinalState);
-client.listFits(searches);
+            client.listFits(searches);
         }
         return new History(events);
     }

@@ -1,12 +1,12 @@
 package io.arimadb.testing.history;
 
-import java.util.Map;
 import com.google.common.collect.ImmutableListMultimap;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.common.Blocking;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -122,18 +122,26 @@ final class WorkloadClient implements AutoCloseable {
                             + search.searchId(),
                     row -> recordEvent(new Event.Pass(table, row.getLong(1), row.getLong(2), row.getLong(3))));
         });
-    if (passes.isEmpty()) {
-recorder.accept(new Event.Timeout(table, "cannot read the final state of " + search));
-}
-}
+        if (passes.isEmpty()) {
+            recorder.accept(new Event.Timeout(table, "cannot read the final state of " + search));
+        }
+    }
 
-/** Lists all fits at once, which reveals a second search with one request id. */
-void listFits(List<Event.Submission> searches) {
-long start = Interval.readClock();
-session.sendWithRetries("", () -> session.executeQuery("SELECT * FROM arima_fits WHERE request_id IS NOT NULL", row -> Map.entry(row.getString("request_id"), ObservedFit.read(row))))
-.map(ImmutableListMultimap::copyOf)
-.ifPresent(fits -> searches.forEach(search -> recorder.accept(new Event.Poll(search.table(), Interval.measureFrom(start), search.requestId(), fits.get(search.requestId())))));
-}
+    /** Lists all fits at once, which reveals a second search with one request id. */
+    void listFits(List<Event.Submission> searches) {
+        long start = Interval.readClock();
+        session.sendWithRetries(
+                        "",
+                        () -> session.executeQuery(
+                                "SELECT * FROM arima_fits WHERE request_id IS NOT NULL",
+                                row -> Map.entry(row.getString("request_id"), ObservedFit.read(row))))
+                .map(ImmutableListMultimap::copyOf)
+                .ifPresent(fits -> searches.forEach(search -> recorder.accept(new Event.Poll(
+                        search.table(),
+                        Interval.measureFrom(start),
+                        search.requestId(),
+                        fits.get(search.requestId())))));
+    }
 
     @Override
     public void close() {
