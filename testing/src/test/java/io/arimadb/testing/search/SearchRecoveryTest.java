@@ -76,6 +76,24 @@ class SearchRecoveryTest {
         }
     }
 
+    @Test
+    void relaysGiveTheSameBitsAndAreBypassedWhenTheyFail() throws Exception {
+        var settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                return List.of("-Darimadb.treeMergeWorkerCount=2", "-Darimadb.twoStageWorkerCount=2");
+            }
+        };
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 6, 1, null), settings);
+                var session = new SearchSession(cluster.connect(), "series")) {
+            session.loadShuffled(READINGS, 4);
+            assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+            cluster.getWorkers().get(0).pause();
+            cluster.getWorkers().get(3).kill();
+            assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+        }
+    }
+
     private static List<List<Double>> runSearch(SearchSession session) throws SQLException {
         List<Fit> fits = session.runSearch("(0..2,1,1); (1,2,1)", "chunk_rows => 2048");
         assertThat(fits).extracting(Fit::error).containsOnlyNulls();

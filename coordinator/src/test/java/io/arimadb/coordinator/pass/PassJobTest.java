@@ -1,0 +1,54 @@
+package io.arimadb.coordinator.pass;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.chunk.ChunkReference;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.PassId;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PassJobTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "the expected result,    2, 7, 5, 100, true",
+        "a deposed driver's pass, 1, 7, 5, 100, false",
+        "an older pass,          2, 6, 5, 100, false",
+        "an outdated chunk copy, 2, 7, 4, 100, false",
+        "a dropped row,          2, 7, 5,  99, false"
+    })
+    void acceptsOnlyResultsWithTheRightIdentity(
+            String name, long epoch, long passNumber, long version, long rowCount, boolean isAccepted) {
+        var sequence = new ChunkSequence(List.of(new ChunkReference(null, createView(5))), List.of(100));
+        var job = new PassJob(createPassId(2, 7), sequence, _ -> ProcessChunksRequest.newBuilder());
+        var node = new MergeNode(
+                0,
+                1,
+                MergeNode.computeDigest(createView(version), 0),
+                rowCount,
+                List.of(new TaskResult(new double[1], List.of(new double[0]))));
+
+        job.acceptResponse(ProcessChunksResponse.newBuilder()
+                .setPassId(createPassId(epoch, passNumber))
+                .addNodes(node.toMessage())
+                .build());
+
+        assertThat(job.isDone(0)).as(name).isEqualTo(isAccepted);
+    }
+
+    private static ChunkView createView(long version) {
+        return ChunkView.newBuilder()
+                .setId(ChunkId.newBuilder().setTableId(1).setVersion(version))
+                .build();
+    }
+
+    private static PassId createPassId(long epoch, long passNumber) {
+        return PassId.newBuilder().setEpoch(epoch).setSequence(passNumber).build();
+    }
+}
