@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Runs CPU-bound tasks on a fixed set of platform threads, giving each queue key an equal share of their time.
  *
  * <p>The next task comes from the key that has used the least time. A key that was idle starts level with the least
- * served active key, so its first task waits only for the tasks that are already running. Tasks are never interrupted.
+ * served active key, so it is served next. Tasks are never interrupted. One key runs at most {@code threadCount} tasks
+ * at once, and there is one thread more, so that a short task need not wait for another key's long task to end.
  */
 public final class FairExecutor implements AutoCloseable {
     private final Map<Object, TaskQueue> queues = new HashMap<>();
@@ -23,7 +24,7 @@ public final class FairExecutor implements AutoCloseable {
 
     public FairExecutor(String threadName, int threadCount) {
         this.threadCount = threadCount;
-        for (int i = 0; i < threadCount; i++) {
+        for (int i = 0; i <= threadCount; i++) {
             Thread.ofPlatform().name(threadName + "-" + i).daemon().start(this::runTasks);
         }
     }
@@ -99,7 +100,9 @@ public final class FairExecutor implements AutoCloseable {
         while (!closed) {
             TaskQueue next = null;
             for (TaskQueue queue : queues.values()) {
-                if (!queue.tasks.isEmpty() && (next == null || queue.usedNanos < next.usedNanos)) {
+                if (!queue.tasks.isEmpty()
+                        && queue.runningCount < threadCount
+                        && (next == null || queue.usedNanos < next.usedNanos)) {
                     next = queue;
                 }
             }

@@ -19,6 +19,7 @@ class FairExecutorTest {
             executor.submit("long", () -> executed.add("canceled")).cancel(false);
             var second = executor.submit("long", () -> executed.add("long"));
             var third = executor.submit("short", () -> executed.add("short"));
+            third.join();
             release.complete(true);
             CompletableFuture.allOf(first, second, third).join();
         }
