@@ -52,3 +52,7 @@ Catalog snapshots need 10,000 log records, so only long runs reach them. Relays 
 | 7 to 10, 30 to 35 | 60 s | 2,317 |
 | 11, 12 | 120 s, `--rows 400000` | 546 |
 | 20 to 22 | 90 s, `--workers 8`, relays on | 630 |
+| 2 to 4, 40, 41 | 60 to 100 s, after the fix | 863 |
+| 6 | 300 s, `--rows 2000 --clients 28`, after the fix | 1,322 |
+
+Only the run without a verdict passed 10,000 log records, so no run in this table covers catalog snapshots.

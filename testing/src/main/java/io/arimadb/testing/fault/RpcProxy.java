@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -53,7 +54,7 @@ final class RpcProxy extends HandlerRegistry {
 
     Server startServer() {
         try {
-            return NettyServerBuilder.forAddress(new InetSocketAddress(LocalCluster.HOST, 0))
+            return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(LocalCluster.HOST), 0))
                     .directExecutor()
                     .fallbackHandlerRegistry(this)
                     .maxInboundMessageSize(Integer.MAX_VALUE)

@@ -8,7 +8,6 @@ record Interval(long start, long end) {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final long ORIGIN_NANOS = System.nanoTime();
-    private static final Instant ORIGIN = Instant.now();
 
     static long readClock() {
         return System.nanoTime() - ORIGIN_NANOS;
@@ -27,6 +26,9 @@ record Interval(long start, long end) {
     private static String formatTime(long time) {
         return time == NEVER
                 ? "never"
-                : ORIGIN.plusNanos(time).truncatedTo(ChronoUnit.MILLIS).toString();
+                : Instant.now()
+                        .plusNanos(time - readClock())
+                        .truncatedTo(ChronoUnit.MILLIS)
+                        .toString();
     }
 }

@@ -72,7 +72,7 @@ final class WorkloadClient implements AutoCloseable {
     void commitChangeWithRetries(WorkloadTable table) {
         while (session.sendWithRetries(table.getName(), () -> !runTransaction(table, Ending.COMMIT))
                 .orElse(false)) {
-            Thread.yield();
+            Blocking.checkInterrupted();
         }
     }
 
