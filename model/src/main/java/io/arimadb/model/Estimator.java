@@ -10,6 +10,7 @@ import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.optimizer.NewtonOptimizer;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.ParameterTransform.Region;
+import io.arimadb.model.optimizer.RoundingCheck;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.Differencing;
@@ -97,6 +98,7 @@ public final class Estimator {
         SeriesChecks.checkResidualVariation(
                 summary, order, result.sumOfSquares().value());
         checkConvergence(result);
+        checkRounding(objective, transform, result);
 
         return new FittedModel(
                 order,
@@ -109,6 +111,15 @@ public final class Estimator {
                 objective.getPassCount(),
                 summary.getLastValues(order.getConditioningRowCount()),
                 objective.getLastResiduals());
+    }
+
+    private void checkRounding(RowObjective objective, ParameterTransform transform, NewtonOptimizer.Result result) {
+        if (!RoundingCheck.isReproducible(objective, transform, result, rowCount, objective.getBoundaryMismatch())) {
+            throw new ArimadbException(
+                    ErrorCode.NOT_CONVERGED,
+                    "order " + order + " is ill-conditioned on these rows: rounding errors prevent determining its"
+                            + " coefficients to 6 digits; lower p, d or q");
+        }
     }
 
     private void checkConvergence(NewtonOptimizer.Result result) {

@@ -24,6 +24,8 @@ final class RowObjective implements NewtonOptimizer.Function {
     private int passCount;
     private double[] latestResiduals = {};
     private double[] acceptedResiduals = {};
+    private double latestMismatch;
+    private double acceptedMismatch;
 
     RowObjective(
             Function<PassListener, Objective> rowsFactory, @Nullable SummaryObjective summary, FitListener listener) {
@@ -45,17 +47,24 @@ final class RowObjective implements NewtonOptimizer.Function {
                 rows.evaluate(coefficients, hessian == null ? DerivativeOrder.HESSIAN : DerivativeOrder.GRADIENT);
         evaluationCount++;
         latestResiduals = evaluation.lastResiduals();
+        latestMismatch = evaluation.boundaryMismatch();
         return new Quadratic(evaluation.sse(), evaluation.gradient(), hessian == null ? evaluation.hessian() : hessian);
     }
 
     @Override
     public void onAccept() {
         acceptedResiduals = latestResiduals;
+        acceptedMismatch = latestMismatch;
     }
 
     /** Returns the last residuals of the series at the optimizer's current point. */
     double[] getLastResiduals() {
         return acceptedResiduals;
+    }
+
+    /** Returns {@link Evaluation#boundaryMismatch} at the optimizer's current point. */
+    double getBoundaryMismatch() {
+        return acceptedMismatch;
     }
 
     /** The sequential objective reports no passes: it takes one per evaluation. */

@@ -38,8 +38,9 @@ public final class ChunkedObjective implements Objective {
     /** The coordinator holds a few copies of the states of all chunks. */
     private static final long MAX_STATE_BYTES = 256L << 20;
 
-    /** A pass that started from the true states. */
-    private record SettledPass(RecurrenceTask task, List<double[]> chunkInputs, double[] sums, double[] endState) {}
+    /** A pass that started from the true states, up to a relative {@code mismatch}. */
+    private record SettledPass(
+            RecurrenceTask task, List<double[]> chunkInputs, double[] sums, double[] endState, double mismatch) {}
 
     private record ScannedPass(List<double[]> chunkInputs, TaskResult result, BoundaryScan scan) {}
 
@@ -68,7 +69,7 @@ public final class ChunkedObjective implements Objective {
         SettledPass pass = settleStates(task, laggedStates.getOrDefault(derivativeOrder, List.of()));
         laggedStates.put(derivativeOrder, Double.isFinite(pass.sums()[0]) ? pass.chunkInputs() : List.of());
         double[] lastResiduals = task.recurrence().getLastResiduals(pass.endState());
-        return Evaluation.fromSums(pass.sums(), coefficients.length, derivativeOrder, lastResiduals);
+        return Evaluation.fromSums(pass.sums(), coefficients.length, derivativeOrder, lastResiduals, pass.mismatch());
     }
 
     ResidualPlan planResiduals(double[] coefficients) {
@@ -96,8 +97,10 @@ public final class ChunkedObjective implements Objective {
                 ? settleByLagging(task, initialStates)
                 : settleByCorrection(task, initialStates);
         checkLanes(task, pass.result());
+        double mismatch = pass.scan().mismatch().relative()
+                + task.getLaneMismatch(pass.result().sums());
         return new SettledPass(
-                task, pass.chunkInputs(), pass.result().sums(), pass.scan().endState());
+                task, pass.chunkInputs(), pass.result().sums(), pass.scan().endState(), mismatch);
     }
 
     /** Returns the pass, unless its boundary check fails. */
@@ -109,7 +112,7 @@ public final class ChunkedObjective implements Objective {
         return mismatch.exceedsTolerance()
                 ? Optional.empty()
                 : Optional.of(new SettledPass(
-                        task, List.of(), result.sums(), result.chunkOutputs().getLast()));
+                        task, List.of(), result.sums(), result.chunkOutputs().getLast(), 0));
     }
 
     private ScannedPass settleByCorrection(RecurrenceTask task, List<double[]> initialStates) {

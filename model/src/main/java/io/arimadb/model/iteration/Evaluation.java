@@ -7,11 +7,17 @@ import java.util.Arrays;
  * The SSE and its exact derivatives by the coefficients. Derivatives that were not requested are empty arrays.
  *
  * @param lastResiduals the last {@code Order.getMaLag()} residuals of the series, oldest first
+ * @param boundaryMismatch the relative state mismatch that correction left between chunks and lanes; 0 without correction
  */
-public record Evaluation(double sse, double[] gradient, double[][] hessian, double[] lastResiduals) {
+public record Evaluation(
+        double sse, double[] gradient, double[][] hessian, double[] lastResiduals, double boundaryMismatch) {
     /** Unpacks the sums of a {@code Recurrence}. */
     static Evaluation fromSums(
-            double[] sums, int coefficientCount, DerivativeOrder derivativeOrder, double[] lastResiduals) {
+            double[] sums,
+            int coefficientCount,
+            DerivativeOrder derivativeOrder,
+            double[] lastResiduals,
+            double boundaryMismatch) {
         int sumIndex = 1 + (derivativeOrder == DerivativeOrder.VALUE ? 0 : coefficientCount);
         double[] gradient = Arrays.copyOfRange(sums, 1, sumIndex);
         int hessianSize = derivativeOrder == DerivativeOrder.HESSIAN ? coefficientCount : 0;
@@ -22,6 +28,6 @@ public record Evaluation(double sse, double[] gradient, double[][] hessian, doub
                 hessian[column][row] = sums[sumIndex];
             }
         }
-        return new Evaluation(sums[0], gradient, hessian, lastResiduals);
+        return new Evaluation(sums[0], gradient, hessian, lastResiduals, boundaryMismatch);
     }
 }

@@ -17,6 +17,6 @@ public record SequentialObjective(MemorySegment values, Order order) implements 
         Recurrence recurrence = new Recurrence(order, coefficients, derivativeOrder);
         SequentialEvaluation result = SequentialEvaluation.evaluateRows(recurrence, values);
         return Evaluation.fromSums(
-                result.sums(), coefficients.length, derivativeOrder, recurrence.getLastResiduals(result.endState()));
+                result.sums(), coefficients.length, derivativeOrder, recurrence.getLastResiduals(result.endState()), 0);
     }
 }

@@ -116,6 +116,8 @@ public final class ChunkEvaluation {
             }
             rowSweep.drainSums(sums);
         }
+        double laneMismatch = lanes == null ? 0 : lanes.getMismatch();
+        sums[sums.length - 2] = laneMismatch * laneMismatch;
         sums[sums.length - 1] = lanes == null || lanes.isSettled() ? 0 : 1;
         double[] endState = rowSweep.getState(0);
         if (task.seeding() == Seeding.CHUNKS) {

@@ -26,6 +26,7 @@ final class LaneIteration {
     private double[] endState = new double[0];
     private boolean computesSums;
     private boolean isSettled;
+    private double mismatch;
 
     /**
      * Prepares the first sweep.
@@ -57,6 +58,11 @@ final class LaneIteration {
         return isSettled;
     }
 
+    /** Returns the relative mismatch between the lanes in the latest sweep. */
+    double getMismatch() {
+        return mismatch;
+    }
+
     double[] getEndState() {
         return endState;
     }
@@ -75,6 +81,7 @@ final class LaneIteration {
     void finishSweep() {
         BoundaryScan scan = BoundaryScan.scanStates(task, _ -> laneLength, startStates, getLaneStates());
         progress.recordPass(scan.mismatch());
+        mismatch = scan.mismatch().relative();
         startStates = scan.startStates();
         endState = scan.endState();
         boolean areStatesTrue = progress.isSettled() || progress.areScansComplete();

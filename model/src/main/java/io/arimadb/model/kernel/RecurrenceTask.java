@@ -95,6 +95,11 @@ public record RecurrenceTask(
         return (int) passSums[getPassSumCount() - 1];
     }
 
+    /** Returns the root sum of squares of the chunks' relative lane mismatches, given the merged sums of a pass. */
+    public double getLaneMismatch(double[] passSums) {
+        return Math.sqrt(passSums[getPassSumCount() - 2]);
+    }
+
     /** Returns the mismatch between seeded chunks, given the merged sums of a pass. */
     public Mismatch measureSeedMismatch(double[] passSums) {
         return BoundaryChecksum.measureMismatch(this, passSums);
@@ -104,11 +109,14 @@ public record RecurrenceTask(
         return DECODED.get(ImmutableDoubleArray.copyOf(task.parameters()));
     }
 
-    /** Returns the number of sums in a result: the recurrence's, the boundary checksum's, and the unsettled count. */
+    /**
+     * Returns the number of sums in a result: the recurrence's, the boundary checksum's, the squared lane mismatch and the
+     * unsettled count.
+     */
     int getPassSumCount() {
         return (output == Output.SUMS ? recurrence.getShape().getSumCount() : 0)
                 + (seeding == Seeding.CHUNKS ? BoundaryChecksum.getSumCount(recurrence) : 0)
-                + 1;
+                + 2;
     }
 
     private int getConditioningRowCount() {

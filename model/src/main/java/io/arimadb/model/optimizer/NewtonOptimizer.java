@@ -219,13 +219,16 @@ public final class NewtonOptimizer {
 
     private boolean isWithinTolerance(double[] trialCoefficients) {
         for (int i = 0; i < coefficients.length; i++) {
-            double tolerance = RELATIVE_STEP_TOLERANCE * Math.abs(coefficients[i])
-                    + ABSOLUTE_STEP_TOLERANCE * transform.getUnit(i);
+            double tolerance = getStepTolerance(coefficients[i], transform.getUnit(i));
             if (Math.abs(trialCoefficients[i] - coefficients[i]) > tolerance) {
                 return false;
             }
         }
         return true;
+    }
+
+    static double getStepTolerance(double coefficient, double unit) {
+        return RELATIVE_STEP_TOLERANCE * Math.abs(coefficient) + ABSOLUTE_STEP_TOLERANCE * unit;
     }
 
     private static int[] removeIf(int[] indexes, IntPredicate predicate) {

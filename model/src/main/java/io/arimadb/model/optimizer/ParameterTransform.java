@@ -167,7 +167,7 @@ public final class ParameterTransform {
      * Returns the derivatives of the coefficients, a row per coordinate, and fills {@code curvature} with their second
      * derivatives weighted by {@code gradient}.
      */
-    private double[][] computeJacobian(double[] point, double[] gradient, double[][] curvature) {
+    double[][] computeJacobian(double[] point, double[] gradient, double[][] curvature) {
         double[][] jacobian = new double[point.length][point.length];
         for (Polynomial polynomial : polynomials) {
             differentiatePolynomial(point, polynomial, gradient, jacobian, curvature);

@@ -85,6 +85,6 @@ final class TextbookObjective {
                 orders[column]--;
             }
         }
-        return new Evaluation(sse.getValue(), gradient, hessian, lastResiduals);
+        return new Evaluation(sse.getValue(), gradient, hessian, lastResiduals, 0);
     }
 }

@@ -1,0 +1,65 @@
+package io.arimadb.model;
+
+import static io.arimadb.model.FitAssertions.TOLERANCE;
+import static io.arimadb.model.FitAssertions.assertRelativelyClose;
+import static io.arimadb.model.FitAssertions.fitChunked;
+import static io.arimadb.model.FitAssertions.fitSequential;
+import static io.arimadb.model.TestSeries.simulateArma;
+import static io.arimadb.model.TestSeries.simulateArma22;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The boundary mismatch that repeated unit roots leave never yields a model that differs from the sequential one. */
+class RoundingErrorTest {
+    private static final int ROW_COUNT = 100_000;
+
+    /** Without the rounding check, each case completes with an error above the tolerance. */
+    @ParameterizedTest
+    @CsvSource({"100000, 5, 200", "300000, 7, 7"})
+    void agreesOrFailsWhenMismatchDominatesTheNewtonStep(int rowCount, long seed, int chunkCount) {
+        double[] values = simulateNoiseFromZero(rowCount, seed);
+        FittedModel sequential = fitSequential(values, "(2,2,3)");
+        try {
+            FittedModel chunked = fitChunked(values, "(2,2,3)", FitOptions.DEFAULT, chunkCount);
+            assertRelativelyClose("coefficients", chunked.coefficients(), sequential.coefficients(), TOLERANCE);
+        } catch (ArimadbException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.NOT_CONVERGED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(1,2,2)", "(0,3,3)", "(0,1,1)(0,1,1)[12]"})
+    void completesOnRepeatedUnitRoots(String order) {
+        double[] values = simulateNoiseFromZero(ROW_COUNT, 1);
+        FittedModel chunked = fitChunked(values, order, FitOptions.DEFAULT, 200);
+        assertRelativelyClose(
+                order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
+    }
+
+    @Test
+    void addsNoPassToAnOrdinaryOrder() {
+        FittedModel model = fitChunked(simulateArma22(ROW_COUNT, 1), "(2,0,2)", FitOptions.DEFAULT, 200);
+        assertThat(model.passCount()).isEqualTo(1);
+    }
+
+    @Test
+    void addsNoPassAtASimpleUnitRoot() {
+        FittedModel model = fitChunked(simulateNoiseFromZero(ROW_COUNT, 2), "(0,1,1)", FitOptions.DEFAULT, 200);
+        assertThat(model.passCount()).isLessThanOrEqualTo(2 * (model.iterationCount() + 1));
+    }
+
+    /** Zero conditioning rows put the minimum of an over-differenced order on the invertibility bound. */
+    private static double[] simulateNoiseFromZero(int rowCount, long seed) {
+        double[] values = simulateArma(rowCount, seed, List.of(), List.of());
+        Arrays.fill(values, 0, 30, 0);
+        return values;
+    }
+}
