@@ -45,7 +45,7 @@ Each was added to those above it. The first three were run alone only once, so t
 
 The largest cost was the JIT: 5 s of a first build, and C2 was still busy with Netty's many lukewarm methods in the
 seventh. `MaxNodeLimit` makes C2 abandon them; `CompileCommand=exclude` would also exclude C1. A process that lives long
-enough to amortize C2 probably loses a little by this. The option also applies to coordinators, where it was not measured.
+enough to amortize C2 probably loses a little by this. The launcher script leaves it out for coordinators, where it was not measured.
 
 The warm-up uses synthetic blocks because one worker's share of a shuffled table is sparse, and would compile the radix
 sort instead of the grid sort. It also fills the buffer pool, which then holds a tenth of the heap, at most 128 MiB.
