@@ -48,3 +48,14 @@ We assumed that Ratis stops when a write fails. With a 10-byte file size limit o
 and refused all writes for good, and its "atomic" term file was renamed into place truncated. On a shared full disk, that
 would have hit all coordinators at once. A coordinator now restarts Ratis after a failed write, and replaces a truncated
 term file with a higher term.
+
+## An election on a full disk
+
+A single coordinator on a 200 MiB file system was given a file that filled it. The log write failed, the Raft server was
+restarted, and its election could not save the new term. Ratis ends such an election and starts no other, so the coordinator
+stayed down after the space was freed, and clients were told only that no leader was reachable. The earlier test had missed
+this because it failed one coordinator of three, which the other two brought back.
+
+A candidate whose term stays unsaved for 10 s is now restarted, once a probe shows that the directory accepts writes. The
+same probe supplies the client's error message. Restarting every long-lived candidate was rejected, since a partitioned one
+is healthy.

@@ -1,6 +1,7 @@
 package io.arimadb.testing.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -102,6 +103,28 @@ class CoordinatorFaultTest {
         await().atMost(TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> runSql(leaderId, "SELECT count(*) FROM during_failure"), List.of("5000")::equals);
+    }
+
+    @Test
+    void majorityElectsLeaderOnceItsDisksAreWritableAgain() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/prlimit")));
+        cluster.startStoppedNodes();
+        generateTable(0, "before_election");
+        int leaderId = waitForLeader();
+        int survivorId = (leaderId + 1) % 3;
+        int otherSurvivorId = (leaderId + 2) % 3;
+        String query = "SELECT count(*) FROM before_election";
+
+        limitFileSize(survivorId, "10");
+        limitFileSize(otherSurvivorId, "10");
+        cluster.getCoordinators().get(leaderId).kill();
+        Throwable failure = catchThrowable(() -> runSql(survivorId, query));
+        limitFileSize(survivorId, "unlimited");
+        limitFileSize(otherSurvivorId, "unlimited");
+
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> runSql(survivorId, query), List.of("5000")::equals);
+        cluster.startStoppedNodes();
+        assertThat(failure).hasMessageContaining("coordinator %d cannot write its catalog", survivorId);
     }
 
     @Test

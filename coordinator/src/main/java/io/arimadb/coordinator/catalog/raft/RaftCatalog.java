@@ -243,10 +243,17 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         if (Thread.currentThread().isInterrupted()) {
             return Blocking.toCanceled(new InterruptedException());
         }
-        String reason = closed
-                ? "is shutting down"
-                : "could not reach a leader and a majority of the %d coordinators within %d s"
-                        .formatted(config.peers().size(), timeout.toSeconds());
+        String reason = closed ? "is shutting down" : describeUnavailability();
         return new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d %s".formatted(getCoordinatorId(), reason));
+    }
+
+    private String describeUnavailability() {
+        try {
+            node.checkWritable();
+        } catch (IOException e) {
+            return "cannot write its catalog in %s: %s".formatted(config.dataDirectory(), e.getMessage());
+        }
+        return "could not reach a leader and a majority of the %d coordinators within %d s"
+                .formatted(config.peers().size(), timeout.toSeconds());
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.CoordinatorConfig;
@@ -14,6 +15,7 @@ import io.arimadb.storage.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -49,6 +51,8 @@ final class RaftNode implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
     private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration TERM_SAVE_TIMEOUT = Duration.ofSeconds(10);
+    private static final int WRITE_PROBE_BYTES = 1 << 16;
 
     private final CoordinatorConfig config;
     private final PeerClient peers;
@@ -63,6 +67,7 @@ final class RaftNode implements AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
     private final RpcServer rpcServer;
+    private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
     private volatile RaftServer.@Nullable Division division;
 
     /** Binds the port first, so that a second process with the same settings fails before it touches the log. */
@@ -96,11 +101,23 @@ final class RaftNode implements AutoCloseable {
     /** Ratis refuses all writes after one has failed, such as on a full disk. That write may have left a torn entry. */
     void restartIfFailed() throws IOException {
         RaftServer.Division current = requireNonNull(division);
-        if (!current.getInfo().isAlive() || ((RaftStateMachine) current.getStateMachine()).hasLogFailed()) {
+        if (!current.getInfo().isAlive()
+                || ((RaftStateMachine) current.getStateMachine()).hasLogFailed()
+                || hasElectionFailed(current)) {
+            checkWritable();
             LOGGER.warn("Restarting the catalog's Raft server after a failure");
             current.getRaftServer().close();
             startServer(CorruptionPolicy.WARN_AND_RETURN, true);
         }
+    }
+
+    /** Throws the file system's error if the catalog's directory accepts no more data. */
+    void checkWritable() throws IOException {
+        Files.write(
+                directory.resolve("write-probe"),
+                new byte[WRITE_PROBE_BYTES],
+                StandardOpenOption.CREATE,
+                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     RaftServer.Division getDivision() {
@@ -231,6 +248,20 @@ final class RaftNode implements AutoCloseable {
             server.close();
             throw e;
         }
+    }
+
+    /** A candidate that cannot save its new term ends its election, and Ratis never starts another. */
+    private boolean hasElectionFailed(RaftServer.Division current) throws IOException {
+        DivisionInfo info = current.getInfo();
+        if (!info.isCandidate()
+                || info.getCurrentTerm()
+                        <= current.getRaftStorage()
+                                .getMetadataFile()
+                                .getMetadata()
+                                .getTerm()) {
+            unsavedTermAge.reset().start();
+        }
+        return unsavedTermAge.elapsed().compareTo(TERM_SAVE_TIMEOUT) > 0;
     }
 
     private void checkLogComplete(RaftServer.Division opened) {
