@@ -80,6 +80,10 @@ public final class RowAssembler {
                 case DATE -> vector.appendLong(DateTimeParser.parseDate(bytes, start, end));
                 case BOOLEAN -> vector.appendLong(TextValues.parseBoolean(bytes, start, end) ? 1 : 0);
                 case TEXT -> vector.appendText(TextValues.decodeUtf8(bytes, start, end));
+                case DOUBLE_ARRAY, INTEGER_ARRAY ->
+                    ColumnTypes.appendValue(
+                            vector,
+                            fieldTypes[fieldIndex].parseText(TextValues.decodeUtf8(bytes, start, end), timeZone));
             }
         } catch (ArimadbException e) {
             throw addColumnName(e, fieldIndex);

@@ -25,15 +25,12 @@ import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
-import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** MADlib's ARIMA interface. Its output tables are ordinary tables; the hidden key of a model table is the fit id. */
@@ -171,17 +168,13 @@ final class MadlibFunctions {
         List<Column> columns = new ArrayList<>();
         List<ColumnVector> vectors = new ArrayList<>();
         for (ResultColumn column : rowType.getColumns()) {
-            ColumnType type = Arrays.stream(ColumnType.values())
-                    .filter(candidate -> ColumnTypes.toPgType(candidate) == column.type())
-                    .findFirst()
-                    .orElseThrow();
-            ColumnVector vector = new ColumnVector(type);
+            Column storedColumn = ColumnTypes.createColumn(column.name(), column.type(), false);
+            ColumnVector vector = new ColumnVector(storedColumn.type());
             for (T row : rows) {
                 Object value = requireNonNull(rowType.getValue(row, columns.size()));
-                ColumnTypes.appendValue(
-                        vector, type.isStoredAsText() ? column.type().formatText(value, ZoneOffset.UTC) : value);
+                ColumnTypes.appendValue(vector, value);
             }
-            columns.add(new Column(column.name(), type));
+            columns.add(storedColumn);
             vectors.add(vector);
         }
         transaction.createTable(tableName, TableSchema.of(columns, timeColumn));

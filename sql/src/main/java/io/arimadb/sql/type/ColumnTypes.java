@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Maps stored columns and their values to {@link PgType} and back. */
@@ -45,6 +46,8 @@ public final class ColumnTypes {
             case DATE -> ColumnType.DATE;
             case BOOL -> ColumnType.BOOLEAN;
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> ColumnType.TEXT;
+            case FLOAT8_ARRAY -> ColumnType.DOUBLE_ARRAY;
+            case INT4_ARRAY -> ColumnType.INTEGER_ARRAY;
             default ->
                 throw new ArimadbException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -80,6 +83,8 @@ public final class ColumnTypes {
     public static void appendValue(ColumnVector vector, Object value) {
         switch (value) {
             case String text -> vector.appendText(text);
+            case List<?> elements ->
+                vector.appendText(toPgType(vector.getType()).formatText(elements, ZoneOffset.UTC));
             case Boolean flag -> vector.appendLong(flag ? 1 : 0);
             case Number number when vector.getType().isFloatingPoint() -> vector.appendDouble(number.doubleValue());
             default -> vector.appendLong(toKey(value));

@@ -4,6 +4,8 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.sql.SqlTestBase;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,6 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 class SearchFunctionsTest extends SqlTestBase {
     @BeforeEach
@@ -26,6 +31,20 @@ class SearchFunctionsTest extends SqlTestBase {
         assertThat(queryRows("""
                 SELECT model, status, row_count, round(ar_params[1], 1), round(ar_params[2], 1), ma_params, mean
                 FROM arima_fit('t', 'value', '(0..2,0,0)', chunk_rows => 1024, include_mean => false) ORDER BY rank LIMIT 1""")).containsExactly("(2,0,0)|complete|5000|0.5|-0.3|{}|null");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv", "binary"})
+    void storesAndCopiesFitsWithTheirArrays(String format) throws Exception {
+        execute("CREATE TABLE u AS SELECT * FROM arima_fit('t', 'value', '(2,0,0)(1,0,0)[4]')");
+        List<String> expectedRows = queryRows("SELECT * FROM arima_fits WHERE fit_id = (SELECT fit_id FROM u)");
+        CopyManager copyApi = connection.unwrap(PGConnection.class).getCopyAPI();
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+
+        copyApi.copyOut("COPY u TO STDOUT (FORMAT " + format + ")", data);
+        copyApi.copyIn("COPY u FROM STDIN (FORMAT " + format + ")", new ByteArrayInputStream(data.toByteArray()));
+
+        assertThat(queryRows("TABLE u")).containsExactly(expectedRows.getFirst(), expectedRows.getFirst());
     }
 
     @Test
