@@ -107,8 +107,10 @@ class KernelTest {
         double bound = 1.0 / Math.max(2, order.factors().getFirst().q());
         double[] coefficients = random.doubles(order.getCoefficientCount() + random.nextInt(2), -bound, bound)
                 .toArray();
-        Recurrence recurrence = new Recurrence(order, coefficients, DerivativeOrder.values()[random.nextInt(3)]);
-        RecurrenceTask task = RecurrenceTask.of(recurrence, 1L << 34, Seeding.values()[random.nextInt(3)]);
+        Recurrence recurrence = new Recurrence(
+                order, coefficients, List.of(DerivativeOrder.values()).get(random.nextInt(3)));
+        RecurrenceTask task = RecurrenceTask.of(
+                recurrence, 1L << 34, List.of(Seeding.values()).get(random.nextInt(3)));
         long firstRowIndex = random.nextBoolean() ? order.getConditioningRowCount() : 1L << 33;
         // Tasks belong to one of two snapshots, whose rows before the chunk differ.
         double[] history = new Random(random.nextInt(2))
