@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.model.Arguments;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,8 +123,8 @@ public record ClusterOptions(
     }
 
     private static void checkRange(String option, @Nullable Integer value, int minimum, int maximum) {
-        if (value != null && (value < minimum || value > maximum)) {
-            throw new InvalidInputException("%s must be between %d and %d, but is %d", option, minimum, maximum, value);
+        if (value != null) {
+            Arguments.checkRange(option, value, minimum, maximum);
         }
     }
 

@@ -9,6 +9,7 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.model.Arguments;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.sql.SqlServer;
 import io.arimadb.sql.SqlServerConfig;
@@ -109,9 +110,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
     private CoordinatorConfig createConfig() throws IOException {
         List<CoordinatorConfig.Peer> peers = getPeers();
-        if (index < 0 || index >= peers.size()) {
-            throw new InvalidInputException("--index must be between 0 and %d, but is %d", peers.size() - 1, index);
-        }
+        Arguments.checkRange("--index", index, 0, peers.size() - 1);
         String password = Files.readString(passwordFile).lines().findFirst().orElse("");
         if (password.isEmpty()) {
             throw new InvalidInputException("the first line of --password-file %s is empty", passwordFile);
