@@ -82,9 +82,9 @@ public final class CopyBenchmark implements Callable<Integer> {
             throws IOException {
         Path file = directory.resolve("readings-" + fileIndex + ".csv");
         SplittableRandom random = new SplittableRandom(fileIndex);
-        long endRow = (long) rowCount * (fileIndex + 1) / fileCount;
+        long endRow = ((long) rowCount) * (fileIndex + 1) / fileCount;
         try (Writer writer = Files.newBufferedWriter(file)) {
-            for (long row = (long) rowCount * fileIndex / fileCount; row < endRow; row++) {
+            for (long row = ((long) rowCount) * fileIndex / fileCount; row < endRow; row++) {
                 writer.write(lineGenerator.apply(row, random) + '\n');
             }
         }

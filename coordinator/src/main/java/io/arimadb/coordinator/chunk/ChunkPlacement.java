@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the worker that processes each chunk, and has it build the chunk if it does not hold it. A build is shared by
  * all who need it, so concurrent searches on a cold series cause one redistribution. Thread-safe.
  */
+@SuppressWarnings("UndefinedEquals") // Builds are compared by identity.
 final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
