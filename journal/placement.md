@@ -1,0 +1,44 @@
+# Replica placement
+
+## Problem
+
+A table of 3e9 rows has 2,862 blocks. Each distinct replica set is one more combination of three machines whose loss
+destroys data. A cold search also waits for the worker with the most rows, so each table must be spread evenly.
+
+## Options
+
+One simulated placement of 2,862 blocks with three replicas. The loss probability is that of three random machines
+forming a replica set. Repair sources are the other workers that hold blocks of one sample worker.
+
+| Workers | Policy | Replica sets | Loss probability | Largest load / mean | Repair sources |
+|---|---|---|---|---|---|
+| 100 | random | 2,840 | 1.8e-2 | 1.32 | 79 |
+| 100 | three consecutive workers on a ring | 100 | 6.2e-4 | 1.01 | 4 |
+| 100 | disjoint groups | 36 | 2.2e-4 | 1.01 | 2 |
+| 1,000 | random | 2,862 | 1.7e-5 | 2.33 | 16 |
+| 1,000 | three consecutive workers on a ring | 1,000 | 6.0e-6 | 1.05 | 4 |
+| 1,000 | disjoint groups | 336 | 2.0e-6 | 1.05 | 2 |
+
+## Decision
+
+Disjoint groups, in round-robin order. The cost is that only two workers can feed a repair. By estimate, they send a
+full 8 GiB disk in about 45 s at 100 MB/s each, which is acceptable. Much larger disks would favor the ring.
+
+## Mistakes in the first version
+
+Each was found by reading the code, and now has a test.
+
+- All tables shared one round-robin cursor, so tables written alternately were each unbalanced. The cursor is now per
+  table.
+- The cursor also visited dead workers, and their blocks all fell to the next live group. It now skips dead, late and
+  nearly full workers.
+- A replica counted at the commit even if its disk had been replaced since the write. The commit now verifies or copies
+  again the blocks of any worker that restarted, lost a block or was removed during the transaction. Refusing the commit
+  was the simpler option, but one restart would then fail a long load. A worker that is down at the commit still counts,
+  and repair replaces it later.
+
+## Registration
+
+1,000 membership clients, each with its own connections, started at once against three Raft coordinators, all in one
+cold JVM on a 32-core machine with a load average near 32. In one run, all were live on every coordinator after 15.6 s,
+and all had the full directory after 15.7 s. The time was not profiled, and includes the clients' own work.
