@@ -5,8 +5,12 @@ import java.math.RoundingMode;
 
 /** When messages go through another worker. journal/scaling.md has the measurements behind both thresholds. */
 final class Relays {
-    /** The fan-out from which a job's requests and results go through a tree of workers. */
-    static final int TREE_MERGE_WORKER_COUNT = Integer.getInteger("arimadb.treeMergeWorkerCount", 256);
+    /**
+     * The fan-out from which a job's requests and results go through a tree of workers. The tree cuts the coordinator's
+     * messages to their square root, but adds a hop through a one-core machine, and was no faster at 994 workers. So it is
+     * off up to there; lower this if a coordinator's processor or link limits passes (journal/scaling.md).
+     */
+    static final int TREE_MERGE_WORKER_COUNT = Integer.getInteger("arimadb.treeMergeWorkerCount", 2000);
     /** The cluster size from which rows are redistributed in two stages: twice the bytes, over far fewer connections. */
     static final int TWO_STAGE_WORKER_COUNT = Integer.getInteger("arimadb.twoStageWorkerCount", 256);
 
