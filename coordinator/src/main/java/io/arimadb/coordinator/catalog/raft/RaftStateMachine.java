@@ -11,6 +11,7 @@ import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.storage.CorruptDataException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -170,11 +172,27 @@ final class RaftStateMachine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         latestSnapshot = snapshot;
-        if (snapshot != null) {
+        if (snapshot == null) {
+            checkNoSnapshotFile();
+        } else {
             setState(
                     CatalogCodec.decodeState(
                             SNAPSHOT_FORMAT.readMessage(snapshot.getFile().getPath())),
                     snapshot.getTermIndex());
+        }
+    }
+
+    /** Ratis reports no snapshot if its digest file is unreadable, and would then wait forever for purged entries. */
+    private void checkNoSnapshotFile() throws IOException {
+        try (Stream<Path> files =
+                Files.list(storage.getSnapshotFile(0, 0).getParentFile().toPath())) {
+            files.filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
+                            .matcher(file.getFileName().toString())
+                            .matches())
+                    .findAny()
+                    .ifPresent(file -> {
+                        throw new CorruptDataException("the digest of snapshot " + file + " is unreadable");
+                    });
         }
     }
 

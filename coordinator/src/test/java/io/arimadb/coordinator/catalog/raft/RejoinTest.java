@@ -143,6 +143,16 @@ class RejoinTest extends RaftCatalogTestBase {
         corruptFiles((followerId + 1) % 3, "snapshot.");
         cluster.startNodes(0, 1, 2);
         assertUserExists("acknowledged", 0, 1, 2);
+
+        int thirdId = (followerId + 2) % 3;
+        cluster.stopNodes(thirdId);
+        for (var file : cluster.listFiles(thirdId, "snapshot.")) {
+            if (file.toString().endsWith(".md5")) {
+                Files.writeString(file, "unreadable");
+            }
+        }
+        cluster.startNodes(thirdId);
+        assertUserExists("acknowledged", thirdId);
     }
 
     @Test
