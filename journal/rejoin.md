@@ -59,3 +59,10 @@ this because it failed one coordinator of three, which the other two brought bac
 A candidate whose term stays unsaved for 10 s is now restarted, once a probe shows that the directory accepts writes. The
 same probe supplies the client's error message. Restarting every long-lived candidate was rejected, since a partitioned one
 is healthy.
+
+## A snapshot whose digest file is corrupt
+
+The test that corrupts a snapshot hung in one of seven runs of the whole suite. The node's updater thread was spinning on a
+log entry that had been purged, so it had started without its snapshot. Ratis reports "no snapshot" when the MD5 file beside
+it does not parse, and whether a damaged digest still parses varies with the digest. A snapshot file that Ratis does not
+return now counts as corrupt, and the test also covers an unreadable digest directly.

@@ -48,3 +48,13 @@ profiled at this size.
 With a fair queue alone, searches on short series had a p95 of 3.2 s during a cold sort of 3e9 rows on 100 workers. Such a
 search makes up to a dozen round trips, and each could wait for a running sort task. The executor now has one spare thread,
 which no single queue can occupy.
+
+With it, the same traffic had a p95 of 0.97 s, but the cold search beside it took 25.7 s instead of 16.6 s. The two sets of
+three runs were on different machines, so neither figure is the change's alone. Forty short waits outweigh one long one.
+
+## Ten workers and the page cache
+
+1e9 rows on 10 workers took 245 s cold, against 5 s on 100. Each worker stored 2.3 GB of blocks with about 0.8 GB of page
+cache, and most had read 70 to 220 GB from disk after that search and part of a second: every fault on a mapped block read
+2.5 MB for a slice of kilobytes. With the device's read-ahead at 128 KiB, one run took 46 s. The worker should instead ask
+for exactly the range that a batch needs. That is not built; the deployment guide gives the setting.
