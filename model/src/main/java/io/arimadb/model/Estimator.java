@@ -7,10 +7,8 @@ import io.arimadb.model.iteration.ChunkedObjective;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.iteration.SequentialObjective;
-import io.arimadb.model.optimizer.NewtonOptimizer;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.ParameterTransform.Region;
-import io.arimadb.model.optimizer.RoundingCheck;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.Differencing;
@@ -27,8 +25,6 @@ import java.util.function.Function;
  * the rows until they confirm the minimum. The chunked and the sequential fit differ only in how they read the rows.
  */
 public final class Estimator {
-    private static final int MAX_STEP_COUNT = 1000;
-
     /** The zero start uses only the summary's mean, variance and last values. */
     private static final int ZERO_START_LAG_COUNT = 32;
 
@@ -89,16 +85,19 @@ public final class Estimator {
         double margin = 1.0 / summary.getRowCount();
         ParameterTransform transform = summary.createTransform(order, includeMean, new Region(margin, margin, 1));
         SummaryObjective summaryObjective = new SummaryObjective(summary, order);
-        RowObjective objective = new RowObjective(rowsFactory, start.isPresent() ? summaryObjective : null, listener);
+        RowIteration.HessianSource hessians =
+                coefficients -> start.isPresent() && summaryObjective.hasAccurateHessian(coefficients)
+                        ? summaryObjective.evaluate(coefficients).hessian()
+                        : null;
         double[] startPoint = start.map(transform::toPoint).orElse(new double[transform.getDimension()]);
         if (start.isPresent() && summaryObjective.isAtLimit(start.get())) {
             Arrays.setAll(startPoint, i -> Math.rint(startPoint[i] / START_GRID) * START_GRID);
         }
-        NewtonOptimizer.Result result = NewtonOptimizer.minimize(objective, transform, startPoint, MAX_STEP_COUNT);
+        RowIteration.Result result =
+                RowIteration.minimize(rowsFactory, rowCount, transform, startPoint, hessians, listener);
         SeriesChecks.checkResidualVariation(
                 summary, order, result.sumOfSquares().value());
         checkConvergence(result);
-        checkRounding(objective, transform, result);
 
         return new FittedModel(
                 order,
@@ -108,21 +107,12 @@ public final class Estimator {
                 result.sumOfSquares().value(),
                 transform.isAtBoundary(result.point()),
                 result.stepCount(),
-                objective.getPassCount(),
+                result.passCount(),
                 summary.getLastValues(order.getConditioningRowCount()),
-                objective.getLastResiduals());
+                result.lastResiduals());
     }
 
-    private void checkRounding(RowObjective objective, ParameterTransform transform, NewtonOptimizer.Result result) {
-        if (!RoundingCheck.isReproducible(objective, transform, result, rowCount, objective.getBoundaryMismatch())) {
-            throw new ArimadbException(
-                    ErrorCode.NOT_CONVERGED,
-                    "order " + order + " is ill-conditioned on these rows: rounding errors prevent determining its"
-                            + " coefficients to 6 digits; lower p, d or q");
-        }
-    }
-
-    private void checkConvergence(NewtonOptimizer.Result result) {
+    private void checkConvergence(RowIteration.Result result) {
         if (!result.converged()) {
             throw new ArimadbException(
                     ErrorCode.NOT_CONVERGED,

@@ -1,14 +1,13 @@
 package io.arimadb.model;
 
+import io.arimadb.model.RowIteration.HessianSource;
 import io.arimadb.model.iteration.Evaluation;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.optimizer.NewtonOptimizer;
 import io.arimadb.model.optimizer.Quadratic;
-import io.arimadb.model.summary.SummaryObjective;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The function that the optimizer minimizes on the rows. SSE and gradient always come from the rows; the Hessian, which
@@ -19,7 +18,7 @@ final class RowObjective implements NewtonOptimizer.Function {
     private static final int MAX_SUMMARY_HESSIAN_COUNT = 3;
 
     private final Objective rows;
-    private final @Nullable SummaryObjective summary;
+    private final HessianSource hessians;
     private int evaluationCount;
     private int passCount;
     private double[] latestResiduals = {};
@@ -27,9 +26,8 @@ final class RowObjective implements NewtonOptimizer.Function {
     private double latestMismatch;
     private double acceptedMismatch;
 
-    RowObjective(
-            Function<PassListener, Objective> rowsFactory, @Nullable SummaryObjective summary, FitListener listener) {
-        this.summary = summary;
+    RowObjective(Function<PassListener, Objective> rowsFactory, HessianSource hessians, FitListener listener) {
+        this.hessians = hessians;
         rows = rowsFactory.apply((sumOfSquares, boundaryMismatch) -> {
             passCount++;
             listener.onPass(evaluationCount, sumOfSquares, boundaryMismatch);
@@ -38,11 +36,7 @@ final class RowObjective implements NewtonOptimizer.Function {
 
     @Override
     public Quadratic evaluate(double[] coefficients) {
-        double[][] hessian = summary != null
-                        && evaluationCount < MAX_SUMMARY_HESSIAN_COUNT
-                        && summary.hasAccurateHessian(coefficients)
-                ? summary.evaluate(coefficients).hessian()
-                : null;
+        double[][] hessian = evaluationCount < MAX_SUMMARY_HESSIAN_COUNT ? hessians.findHessian(coefficients) : null;
         Evaluation evaluation =
                 rows.evaluate(coefficients, hessian == null ? DerivativeOrder.HESSIAN : DerivativeOrder.GRADIENT);
         evaluationCount++;
