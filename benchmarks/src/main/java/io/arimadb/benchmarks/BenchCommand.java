@@ -7,6 +7,7 @@ import io.arimadb.benchmarks.load.CopyBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
+import io.arimadb.benchmarks.survey.SurveyCommand;
 import io.arimadb.cli.Main;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             SearchBenchmark.class,
             SequentialBenchmark.class,
+            SurveyCommand.class,
             AnalystsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,

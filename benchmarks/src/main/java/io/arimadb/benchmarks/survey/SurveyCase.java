@@ -1,0 +1,158 @@
+package io.arimadb.benchmarks.survey;
+
+import com.google.common.collect.Lists;
+import io.arimadb.benchmarks.survey.SurveyReport.Finding;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.LocalSeries;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One series, whose {@code orders} are fitted sequentially and with each of {@code chunkRowCounts}. */
+record SurveyCase(
+        SeriesSource source,
+        double[] values,
+        long seed,
+        String orders,
+        List<Integer> chunkRowCounts,
+        FitOptions options) {
+    /** The relative excess over a nested order's SSE that the optimizer's step tolerance and rounding explain. */
+    private static final double NESTING_TOLERANCE = 1e-9;
+
+    /** Exactly one component is null. */
+    private record Outcome(
+            @Nullable FittedModel model, @Nullable ArimadbException failure) {
+        static Outcome of(Supplier<FittedModel> fit) {
+            try {
+                return new Outcome(fit.get(), null);
+            } catch (ArimadbException e) {
+                return new Outcome(null, e);
+            }
+        }
+
+        String describe() {
+            return model == null
+                    ? String.valueOf(failure)
+                    : "%s with SSE %s after %d steps"
+                            .formatted(
+                                    Arrays.toString(model.coefficients()),
+                                    model.sumOfSquares(),
+                                    model.iterationCount());
+        }
+    }
+
+    void run(SurveyReport report) {
+        List<LocalSeries> layouts =
+                chunkRowCounts.stream().map(this::createLayout).toList();
+        List<FittedModel> models = new ArrayList<>();
+        for (Order order : OrderList.parse(orders)) {
+            Outcome sequential =
+                    Outcome.of(() -> Estimator.fitSequential(MemorySegment.ofArray(values), order, options));
+            recordFit(report, order, sequential);
+            if (sequential.model != null) {
+                models.add(sequential.model);
+            }
+            for (LocalSeries layout : layouts) {
+                Outcome chunked = Outcome.of(() -> Estimator.fit(layout, order, options, FitListener.NONE));
+                comparePair(report, order, sequential, chunked, layout.getChunkRowCount(0));
+            }
+        }
+        if (options.initialValues() != FitOptions.InitialValues.ZERO) {
+            Lists.cartesianProduct(models, models).forEach(pair -> checkNesting(report, pair.get(0), pair.get(1)));
+        }
+    }
+
+    private LocalSeries createLayout(int chunkRowCount) {
+        return new LocalSeries(IntStream.range(0, Math.ceilDiv(values.length, chunkRowCount))
+                .map(chunk -> chunk * chunkRowCount)
+                .mapToObj(row -> Arrays.copyOfRange(values, row, Math.min(values.length, row + chunkRowCount)))
+                .map(ChunkValues::copyOf)
+                .toList());
+    }
+
+    private void recordFit(SurveyReport report, Order order, Outcome outcome) {
+        if (outcome.failure != null && outcome.failure.getCode() == ErrorCode.INVALID_SERIES) {
+            report.recordRefusal();
+            return;
+        }
+        report.recordFit(source.allowsFailures());
+        if (outcome.failure != null) {
+            Finding finding = source.allowsFailures() ? Finding.ALLOWED_FAILURE : Finding.FAILURE;
+            report.recordFinding(finding, outcome.describe(), formatCommand(order.toString(), chunkRowCounts));
+        }
+    }
+
+    private void comparePair(SurveyReport report, Order order, Outcome sequential, Outcome chunked, int chunkRowCount) {
+        double error =
+                sequential.model == null || chunked.model == null ? 0 : computeError(chunked.model, sequential.model);
+        report.recordPair(error);
+        boolean isOneSided = (sequential.model == null) != (chunked.model == null);
+        if (isOneSided || !(error <= SurveyReport.MAX_RELATIVE_ERROR)) {
+            report.recordFinding(
+                    isOneSided ? Finding.ONLY_ONE_COMPLETES : Finding.DIFFERENCE,
+                    "error %.1e%n  sequential: %s%n  chunked: %s"
+                            .formatted(error, sequential.describe(), chunked.describe()),
+                    formatCommand(order.toString(), List.of(chunkRowCount)));
+        }
+    }
+
+    /** Returns the largest relative difference in a coefficient, the mean or the log-likelihood. */
+    private static double computeError(FittedModel actual, FittedModel expected) {
+        double error = computeError(actual.getLogLikelihood(), expected.getLogLikelihood());
+        for (int i = 0; i < expected.coefficients().length; i++) {
+            error = Math.max(error, computeError(actual.coefficients()[i], expected.coefficients()[i]));
+        }
+        return error;
+    }
+
+    private static double computeError(double actual, double expected) {
+        return actual == expected ? 0 : Math.abs(actual / expected - 1);
+    }
+
+    private void checkNesting(SurveyReport report, FittedModel model, FittedModel nested) {
+        double excess = model.sumOfSquares() / nested.sumOfSquares() - 1;
+        if (excess > NESTING_TOLERANCE && containsOrder(model.order(), nested.order())) {
+            report.recordFinding(
+                    Finding.ABOVE_NESTED_ORDER,
+                    "SSE of %s exceeds that of %s by %.1e".formatted(model.order(), nested.order(), excess),
+                    formatCommand(nested.order() + ";" + model.order(), chunkRowCounts));
+        }
+    }
+
+    /** Only orders that differ in q alone have the same conditioning rows, and so comparable sums of squares. */
+    private static boolean containsOrder(Order order, Order nested) {
+        return order.factors().size() == nested.factors().size()
+                && IntStream.range(0, order.factors().size()).allMatch(i -> {
+                    Factor outer = order.factors().get(i);
+                    Factor inner = nested.factors().get(i);
+                    return inner.q() <= outer.q()
+                            && inner.equals(new Factor(outer.p(), outer.d(), inner.q(), outer.period()));
+                });
+    }
+
+    private String formatCommand(String orderList, List<Integer> rowCounts) {
+        return "bin/arimadb bench survey --cases 1 %s --seed %d --min-rows %d --max-rows %d --orders '%s' --chunk-rows %s --initial-values %s"
+                .formatted(
+                        source.formatOption(),
+                        seed,
+                        values.length,
+                        values.length,
+                        orderList,
+                        rowCounts.stream().map(String::valueOf).collect(Collectors.joining(",")),
+                        options.initialValues());
+    }
+}
