@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
@@ -52,19 +53,18 @@ public final class ChunkMaintenance {
 
     /** Runs until the executor shuts down. */
     public void run() {
+        GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
         while (!executor.isShutdown()) {
-            try {
-                Blocking.sleep(INTERVAL);
-                WorkerSet workers = cluster.getWorkers();
-                adoptChunks(workers);
-                dropOutdatedChunks(workers);
-                copier.planCopies(workers).forEach(this::startStep);
-            } catch (RuntimeException e) {
-                if (!executor.isShutdown()) {
-                    LOGGER.error("Chunk maintenance failed", e);
-                }
-            }
+            round.run();
         }
+    }
+
+    private void runRound() {
+        Blocking.sleep(INTERVAL);
+        WorkerSet workers = cluster.getWorkers();
+        adoptChunks(workers);
+        dropOutdatedChunks(workers);
+        copier.planCopies(workers).forEach(this::startStep);
     }
 
     @CanIgnoreReturnValue

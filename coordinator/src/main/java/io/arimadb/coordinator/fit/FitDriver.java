@@ -2,7 +2,8 @@ package io.arimadb.coordinator.fit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -12,6 +13,7 @@ import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -27,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.pcollections.PSortedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the catalog's unfinished fits during one epoch of leadership. It keeps nothing across epochs: the next leader
@@ -34,6 +38,7 @@ import org.pcollections.PSortedMap;
  */
 final class FitDriver implements AutoCloseable {
     static final String QUEUED_PHASE = "queued";
+    private static final Logger LOGGER = LoggerFactory.getLogger(FitDriver.class);
 
     private final Catalog catalog;
     private final SeriesSource seriesSource;
@@ -43,9 +48,10 @@ final class FitDriver implements AutoCloseable {
     private final Map<Long, RunningSearch> runningSearches = new ConcurrentHashMap<>();
     private final Semaphore wakeups = new Semaphore(0);
     private final Catalog.Registration subscription;
-    private final Thread scheduler;
+    private final BackgroundLoop scheduler;
 
     private long lastQueuedSearchId;
+    private boolean isRoundUnfinished;
 
     private record RunningSearch(SearchQueue.Entry entry, List<FitGroup> groups, List<Thread> threads) {
         int getThreadCount() {
@@ -59,7 +65,7 @@ final class FitDriver implements AutoCloseable {
         this.waitTimeout = waitTimeout;
         committer = new OutcomeCommitter(catalog, epoch);
         subscription = catalog.addChangeListener(_ -> wakeups.release());
-        scheduler = Thread.ofPlatform().daemon().name("fit-scheduler").start(this::runScheduler);
+        scheduler = BackgroundLoop.start("fit-scheduler", Duration.ZERO, this::runRound);
     }
 
     ProgressResponse getProgress(ProgressRequest request) {
@@ -76,20 +82,19 @@ final class FitDriver implements AutoCloseable {
     public void close() {
         committer.close();
         subscription.close();
-        scheduler.interrupt();
-        Uninterruptibles.joinUninterruptibly(scheduler);
+        scheduler.close();
+        stopSearchesExcept(Set.of());
     }
 
-    private void runScheduler() {
-        try {
-            while (true) {
-                wakeups.acquire();
-                wakeups.drainPermits();
-                scheduleSearches(catalog.getLocalState());
-            }
-        } catch (InterruptedException e) {
-            stopSearchesExcept(Set.of());
+    private void runRound() throws InterruptedException {
+        // After a failure the next round does not wait, since the wakeup that it would need is consumed.
+        if (!isRoundUnfinished) {
+            wakeups.acquire();
         }
+        wakeups.drainPermits();
+        isRoundUnfinished = true;
+        scheduleSearches(catalog.getLocalState());
+        isRoundUnfinished = false;
     }
 
     private void scheduleSearches(CatalogState state) {
@@ -105,10 +110,14 @@ final class FitDriver implements AutoCloseable {
         SearchQueue.Load load = new SearchQueue.Load();
         runningSearches.values().forEach(search -> load.addFits(search.entry(), search.getThreadCount()));
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
-            RunningSearch search = startSearch(
-                    entry, state.getSearch(entry.searchId()), requireNonNull(snapshots.get(entry.searchId())));
-            runningSearches.put(entry.searchId(), search);
-            load.addFits(entry, search.getThreadCount());
+            Search search = state.getSearch(entry.searchId());
+            try {
+                RunningSearch running = startSearch(entry, search, requireNonNull(snapshots.get(search.id())));
+                runningSearches.put(search.id(), running);
+                load.addFits(entry, running.getThreadCount());
+            } catch (RuntimeException | Error e) {
+                failSearch(search, e);
+            }
         }
     }
 
@@ -126,6 +135,18 @@ final class FitDriver implements AutoCloseable {
             running.threads().add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));
         });
         return running;
+    }
+
+    /** A search that has left the queue and cannot start would otherwise stay running until the next epoch. */
+    private void failSearch(Search search, Throwable cause) {
+        LOGGER.error("Cannot start search {}", search.id(), cause);
+        ArimadbException failure = RpcCalls.toException(cause);
+        search.getRunningFitIds()
+                .forEach(fitId -> finishFit(FitOutcome.newBuilder()
+                        .setFitId(fitId)
+                        .setErrorCode(failure.getCode().name())
+                        .setErrorMessage(failure.getMessage())
+                        .build()));
     }
 
     private void finishFit(FitOutcome outcome) {

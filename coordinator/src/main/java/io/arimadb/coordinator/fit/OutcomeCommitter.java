@@ -1,6 +1,6 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -10,25 +10,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Commits fit outcomes under the driver's epoch. Outcomes that arrive during one commit share the next. */
 final class OutcomeCommitter implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(OutcomeCommitter.class);
     private static final int TARGET_BATCH_BYTES = 1 << 20;
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final Catalog catalog;
     private final long epoch;
     private final BlockingQueue<FitOutcome> queue = new LinkedBlockingQueue<>();
-    private final Thread thread;
+    private final BackgroundLoop loop;
     private volatile boolean closed;
 
     OutcomeCommitter(Catalog catalog, long epoch) {
         this.catalog = catalog;
         this.epoch = epoch;
-        thread = Thread.ofPlatform().daemon().name("fit-committer").start(this::commitBatches);
+        loop = BackgroundLoop.start("fit-committer", Duration.ZERO, () -> commitBatch(takeBatch()));
     }
 
     /** Ignored after {@link #close}, so that fits which a shutdown interrupts stay running for the next leader. */
@@ -41,17 +37,7 @@ final class OutcomeCommitter implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        thread.interrupt();
-    }
-
-    private void commitBatches() {
-        try {
-            while (!closed) {
-                commitBatch(takeBatch());
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        loop.stop();
     }
 
     private List<FitOutcome> takeBatch() throws InterruptedException {
@@ -64,16 +50,15 @@ final class OutcomeCommitter implements AutoCloseable {
         return batch;
     }
 
-    private void commitBatch(List<FitOutcome> batch) throws InterruptedException {
+    private void commitBatch(List<FitOutcome> batch) {
         try {
             catalog.executeAsLeader(epoch, CatalogCommands.finishFits(batch));
             batch.forEach(outcome -> Metrics.counter(
                             "arimadb.fits", "status", outcome.getErrorCode().isEmpty() ? "complete" : "failed")
                     .increment());
-        } catch (ArimadbException e) {
-            Thread.sleep(RETRY_DELAY);
-            LOGGER.warn("Retrying the commit of {} fits: {}", batch.size(), e.getMessage());
+        } catch (RuntimeException | Error e) {
             queue.addAll(batch);
+            throw e;
         }
     }
 }

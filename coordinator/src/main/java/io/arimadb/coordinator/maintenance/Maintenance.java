@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Ticker;
-import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
@@ -13,12 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Repair, garbage collection and compaction. They run on the leader, and keep no state that must outlive an epoch. */
 public final class Maintenance implements Catalog.LeaderService {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
     private static final Duration IDLE_ROUND_DELAY = Duration.ofSeconds(1);
     private static final Duration BUSY_ROUND_DELAY = Duration.ofMillis(100);
 
@@ -50,33 +47,18 @@ public final class Maintenance implements Catalog.LeaderService {
 
     @Override
     public Catalog.Registration start(long epoch) {
-        List<Thread> threads = List.of(
+        List<BackgroundLoop> loops = List.of(
                 startRounds("replica management", new ReplicaManager(context, epoch)::runRound),
                 startRounds("compaction", new TableCompactor(context, placement, epoch)::runRound),
                 startRounds("transaction cleanup", new OrphanedTransactions(context, coordinators, epoch)::runRound));
-        return () -> threads.forEach(Thread::interrupt);
+        return () -> loops.forEach(BackgroundLoop::stop);
     }
 
-    private static Thread startRounds(String name, BooleanSupplier round) {
-        return Thread.ofVirtual().name(name).start(() -> {
-            try {
-                for (boolean isBusy = false; ; isBusy = runRound(name, round)) {
-                    Thread.sleep(isBusy ? BUSY_ROUND_DELAY : IDLE_ROUND_DELAY);
-                }
-            } catch (InterruptedException e) {
-                LOGGER.debug("Stopped {}", name);
+    private static BackgroundLoop startRounds(String name, BooleanSupplier round) {
+        return BackgroundLoop.startVirtual(name, IDLE_ROUND_DELAY, () -> {
+            while (round.getAsBoolean()) {
+                Thread.sleep(BUSY_ROUND_DELAY);
             }
         });
-    }
-
-    private static boolean runRound(String name, BooleanSupplier round) {
-        try {
-            return round.getAsBoolean();
-        } catch (ArimadbException e) {
-            LOGGER.info("A round of {} did not finish: {}", name, e.getMessage());
-        } catch (RuntimeException e) {
-            LOGGER.error("A round of {} failed", name, e);
-        }
-        return false;
     }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.model.Estimator;
@@ -23,6 +24,7 @@ import io.arimadb.model.series.LocalSeries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
@@ -81,6 +83,23 @@ class FitServiceTest {
         assertThat(fits.listIterations(new FitFilter(3L, 1L)))
                 .hasSize(rows.get(2).result().model().passCount())
                 .allMatch(pass -> pass.rowCount() == 1000);
+    }
+
+    @Test
+    void searchThatCannotStartFailsAndLaterSearchesRun() {
+        long validId = submitSearch("load", "(1,0,0)");
+        SearchDefinition valid = catalog.read().getSearch(validId).definition();
+        long unreadableId = catalog.execute(CatalogCommands.submitSearch(valid.toBuilder()
+                .setOrders(0, "unreadable")
+                .setRequestId("other")
+                .build()));
+
+        assertThat(waitForSearch(submitSearch("load", "(1,0,0)")))
+                .extracting(FitRow::status)
+                .containsExactly(FitStatus.COMPLETE);
+        assertThat(catalog.read().getSearch(unreadableId).outcomesByFitId().values())
+                .singleElement()
+                .satisfies(outcome -> assertThat(outcome.getErrorMessage()).contains("unreadable"));
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.auth.ServerTls;
 import io.arimadb.sql.protocol.ConnectionException;
@@ -83,21 +84,35 @@ public final class ConnectionListener implements AutoCloseable {
     }
 
     private void acceptConnections() {
+        GuardedTask task = new GuardedTask("accept connection", this::acceptConnection);
         while (!serverSocket.isClosed()) {
-            try {
-                Socket socket = serverSocket.accept();
-                if (sockets.size() - EXTRA_SOCKET_COUNT >= config.maxConnectionCount()) {
-                    socket.close();
-                } else {
-                    sockets.add(socket);
-                    sessionThreads.execute(() -> serveSocket(socket));
-                }
-            } catch (IOException e) {
-                if (!serverSocket.isClosed()) {
-                    LOGGER.warn("Cannot accept a connection: {}", e.toString());
-                    Blocking.sleep(ACCEPT_RETRY_DELAY);
-                }
+            if (!task.tryRun()) {
+                Blocking.sleep(ACCEPT_RETRY_DELAY);
             }
+        }
+    }
+
+    private void acceptConnection() throws IOException {
+        Socket socket;
+        try {
+            socket = serverSocket.accept();
+        } catch (IOException e) {
+            if (serverSocket.isClosed()) {
+                return;
+            }
+            throw e;
+        }
+        if (sockets.size() - EXTRA_SOCKET_COUNT >= config.maxConnectionCount()) {
+            socket.close();
+            return;
+        }
+        sockets.add(socket);
+        try {
+            sessionThreads.execute(() -> serveSocket(socket));
+        } catch (RuntimeException | Error e) {
+            sockets.remove(socket);
+            socket.close();
+            throw e;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.BackgroundLoop;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -18,9 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,16 +35,15 @@ public final class ChunkStore implements AutoCloseable {
     private final Map<ChunkView, StoredChunk> chunks = new ConcurrentHashMap<>();
     private final MemoryPool pool;
     private volatile long lastUseNanos = System.nanoTime();
-    private final Future<?> diskBudgetTimer;
+    private final BackgroundLoop diskBudgetLoop;
 
     public ChunkStore(List<ChunkSegment> segments) {
         this.segments = List.copyOf(segments);
         this.pool = new MemoryPool(
                 segments.stream().mapToLong(ChunkSegment::getMemoryBudgetBytes).sum());
         // Gives disk space back as blocks grow.
-        diskBudgetTimer = ForkJoinPool.commonPool()
-                .scheduleWithFixedDelay(
-                        () -> segments.forEach(segment -> freeDiskSpace(segment, 0)), 1, 1, TimeUnit.SECONDS);
+        diskBudgetLoop = BackgroundLoop.startVirtual(
+                "disk budget", Duration.ofSeconds(1), () -> segments.forEach(segment -> freeDiskSpace(segment, 0)));
     }
 
     static ChunkView toWholeView(ChunkId id) {
@@ -130,7 +127,7 @@ public final class ChunkStore implements AutoCloseable {
 
     @Override
     public void close() {
-        diskBudgetTimer.cancel(false);
+        diskBudgetLoop.stop();
         dropViews(_ -> true);
         pool.close();
     }

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,13 +25,13 @@ final class LeaderServices implements AutoCloseable {
     private final List<Catalog.LeaderService> services = new CopyOnWriteArrayList<>();
     private final List<Catalog.Registration> runningServices = new ArrayList<>();
     private volatile LongSupplier epochSupplier = () -> 0;
+    private final GuardedTask reconciliation = new GuardedTask("leader services", this::reconcileServices);
     private long runningEpoch;
 
     /** Follows {@code supplier}, which returns the epoch that this coordinator leads, or 0. */
     void start(LongSupplier supplier) {
         epochSupplier = supplier;
-        var _ = executor.scheduleWithFixedDelay(
-                this::reconcileServices, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = executor.scheduleWithFixedDelay(reconciliation, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     void addService(Catalog.LeaderService service) {
@@ -39,7 +40,7 @@ final class LeaderServices implements AutoCloseable {
     }
 
     void requestCheck() {
-        executor.execute(this::reconcileServices);
+        executor.execute(reconciliation);
     }
 
     @Override
@@ -49,20 +50,16 @@ final class LeaderServices implements AutoCloseable {
     }
 
     private void reconcileServices() {
-        try {
-            long epoch = epochSupplier.getAsLong();
-            if (epoch != runningEpoch) {
-                LOGGER.info(
-                        epoch == 0 ? "No longer the leader of epoch {}" : "Became the leader of epoch {}",
-                        Math.max(epoch, runningEpoch));
-                stopServices();
-                runningEpoch = epoch;
-            }
-            while (epoch != 0 && runningServices.size() < services.size()) {
-                runningServices.add(services.get(runningServices.size()).start(epoch));
-            }
-        } catch (RuntimeException e) {
-            LOGGER.error("Cannot start or stop a leader service", e);
+        long epoch = epochSupplier.getAsLong();
+        if (epoch != runningEpoch) {
+            LOGGER.info(
+                    epoch == 0 ? "No longer the leader of epoch {}" : "Became the leader of epoch {}",
+                    Math.max(epoch, runningEpoch));
+            stopServices();
+            runningEpoch = epoch;
+        }
+        while (epoch != 0 && runningServices.size() < services.size()) {
+            runningServices.add(services.get(runningServices.size()).start(epoch));
         }
     }
 

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
@@ -47,16 +48,11 @@ final class PeerMonitor implements AutoCloseable {
     }
 
     private void runRounds() {
+        GuardedTask round = new GuardedTask("catalog monitor", this::runRound);
         Duration interval = Duration.ZERO;
         while (!Uninterruptibles.awaitUninterruptibly(closed, interval)) {
             interval = node.getAdmission().getStage() == Admission.Stage.VOTING ? VOTER_INTERVAL : ADMISSION_INTERVAL;
-            try {
-                runRound();
-            } catch (IOException | RuntimeException e) {
-                if (warningLimiter.tryAcquire()) {
-                    LOGGER.warn("The catalog monitor failed", e);
-                }
-            }
+            round.run();
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -187,14 +188,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private void joinCluster() {
+        GuardedTask attempt = new GuardedTask("catalog join", this::completeJoin);
         while (!closed && !joined.isDone()) {
             Blocking.sleep(RETRY_CHECK_INTERVAL);
-            try {
-                if (node.getAdmission().getStage() == Admission.Stage.VOTING) {
-                    completeJoin();
-                }
-            } catch (ArimadbException e) {
-                LOGGER.info("Cannot join the cluster yet: {}", e.getMessage());
+            if (node.getAdmission().getStage() == Admission.Stage.VOTING) {
+                attempt.run();
             }
         }
     }

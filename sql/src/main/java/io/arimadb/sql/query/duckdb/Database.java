@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.type.PgType;
@@ -75,7 +76,7 @@ public final class Database implements AutoCloseable {
             connection.runScript(SETTINGS + setupScript);
         }
         var _ = interruptPoller.scheduleWithFixedDelay(
-                () -> connections.forEach(DatabaseConnection::forwardInterrupt),
+                new GuardedTask("query interruption", () -> connections.forEach(DatabaseConnection::forwardInterrupt)),
                 INTERRUPT_POLL_MILLIS,
                 INTERRUPT_POLL_MILLIS,
                 TimeUnit.MILLISECONDS);
