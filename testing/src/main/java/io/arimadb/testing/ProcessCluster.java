@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -47,9 +48,17 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Returns once every coordinator serves SQL and sees every worker. */
     public static ProcessCluster start(ClusterOptions options, LaunchSettings settings) {
+        return start(options, settings, _ -> {});
+    }
+
+    /** Calls {@code initializer} with the cluster's directory before any process starts, to write nodes' files. */
+    public static ProcessCluster start(ClusterOptions options, LaunchSettings settings, Consumer<Path> initializer) {
         ProcessCluster result;
         try {
             Path directory = Files.createTempDirectory("arimadb-cluster-");
+            LocalCluster.configure(directory, options, settings, true);
+            initializer.accept(directory);
+            // The second call reads the password file, which the initializer may have replaced.
             result = new ProcessCluster(LocalCluster.configure(directory, options, settings, true), settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

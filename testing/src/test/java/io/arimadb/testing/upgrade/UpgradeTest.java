@@ -1,0 +1,149 @@
+package io.arimadb.testing.upgrade;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.Programs;
+import io.arimadb.testing.TestLaunchSettings;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Starts the current code on the data directories of a crashed cluster of release 0.1.0, which the resource {@code
+ * create-fixture} wrote together with that release's query results. Objects named {@code *_snapshot} are in the Raft
+ * snapshot, and those named {@code *_log} are in the records after it.
+ */
+class UpgradeTest {
+    private static final double FORECAST_TOLERANCE = 1e-9;
+    private static final String MODEL_COLUMNS =
+            "model, status, rank, row_count, ar_params, ma_params, seasonal_ma_params, log_likelihood";
+
+    @Test
+    void opensDataOfFirstRelease() throws Exception {
+        try (ProcessCluster cluster = startCluster("release-0.1.0.tar.gz")) {
+            assertStoredData(cluster);
+            assertUsers(cluster);
+
+            // Migrated files must open again.
+            cluster.getCoordinators().forEach(ProcessNode::kill);
+            cluster.getWorkers().forEach(ProcessNode::kill);
+            cluster.startStoppedNodes();
+            assertStoredData(cluster);
+
+            try (Client client = new Client(cluster.connect())) {
+                assertRunningSearchCompletes(client);
+                assertTablesAcceptWrites(client);
+            }
+        }
+    }
+
+    private static ProcessCluster startCluster(String archiveName) throws URISyntaxException {
+        Path archive =
+                Path.of(Resources.getResource(UpgradeTest.class, archiveName).toURI());
+        return ProcessCluster.start(
+                new ClusterOptions(0, 3, 3, 2, 3),
+                new TestLaunchSettings(),
+                directory -> Programs.run(
+                                Map.of(), List.of("tar", "-xzf", archive.toString(), "-C", directory.toString()))
+                        .checkSuccess());
+    }
+
+    private static void assertStoredData(ProcessCluster cluster) throws IOException, SQLException {
+        List<String> queries = Resources.readLines(Resources.getResource(UpgradeTest.class, "queries.sql"), UTF_8);
+        queries.removeIf(line -> line.startsWith("--"));
+        try (Client client = new Client(cluster.connect())) {
+            for (int index = 0; index < queries.size(); index++) {
+                assertThat(copyRows(client, queries.get(index)))
+                        .as(queries.get(index))
+                        .isNotEmpty()
+                        .isEqualTo(Files.readAllLines(cluster.getDirectory().resolve("expected/" + index + ".tsv")));
+            }
+            List<Path> forecastFiles =
+                    MoreFiles.listFiles(cluster.getDirectory().resolve("forecasts"));
+            assertThat(forecastFiles).isNotEmpty();
+            for (Path file : forecastFiles) {
+                assertForecast(client, file.getFileName().toString(), Files.readAllLines(file));
+            }
+        }
+    }
+
+    private static void assertForecast(Client client, String fitId, List<String> expectedRows)
+            throws IOException, SQLException {
+        List<String> rows = copyRows(
+                client,
+                "SELECT time, forecast, std_error, lower_bound, upper_bound FROM arima_forecast(%s, %d)"
+                        .formatted(fitId, expectedRows.size()));
+        assertThat(rows).hasSameSizeAs(expectedRows);
+        for (int step = 0; step < rows.size(); step++) {
+            List<String> actual = Splitter.on('\t').splitToList(rows.get(step));
+            List<String> expected = Splitter.on('\t').splitToList(expectedRows.get(step));
+            assertThat(actual.getFirst()).as("time of fit %s", fitId).isEqualTo(expected.getFirst());
+            for (int column = 1; column < expected.size(); column++) {
+                double expectedValue = Double.parseDouble(expected.get(column));
+                assertThat(Double.parseDouble(actual.get(column)))
+                        .as("fit %s, step %s, column %s", fitId, step + 1, column)
+                        .isCloseTo(expectedValue, within(FORECAST_TOLERANCE * (1 + Math.abs(expectedValue))));
+            }
+        }
+    }
+
+    private static void assertUsers(ProcessCluster cluster) throws SQLException {
+        for (String user : List.of("analyst_snapshot", "analyst_log")) {
+            try (Client client = new Client(cluster.connect(user, "current password"))) {
+                assertThatThrownBy(() -> client.executeUpdate("CREATE USER other PASSWORD 'initial password'"))
+                        .hasFieldOrPropertyWithValue("SQLState", "42501");
+            }
+        }
+        for (String user : List.of("analyst_snapshot", "analyst_log", "dropped")) {
+            assertThatThrownBy(() -> cluster.connect(user, "initial password"))
+                    .hasFieldOrPropertyWithValue("SQLState", "28P01");
+        }
+    }
+
+    /** The search's table was dropped. {@code demand_log} has the same rows. */
+    private static void assertRunningSearchCompletes(Client client) throws IOException, SQLException {
+        assertThat(copyRows(client, """
+                        SELECT %s FROM arima_wait((SELECT min(search_id) FROM arima_fits WHERE request_id = 'pending_log'))
+                        ORDER BY fit_id""".formatted(MODEL_COLUMNS)))
+                .hasSize(2)
+                .allMatch(row -> row.contains("complete"))
+                .isEqualTo(copyRows(
+                        client,
+                        "SELECT %s FROM arima_fit('demand_log', 'mw', '(1,1,1); (1,0,0)(0,1,1)[48]') ORDER BY fit_id"
+                                .formatted(MODEL_COLUMNS)));
+    }
+
+    private static void assertTablesAcceptWrites(Client client) throws IOException, SQLException {
+        for (String table : List.of("demand_snapshot", "demand_log")) {
+            String query = "SELECT * FROM " + table + " ORDER BY ts";
+            List<String> oldRows = copyRows(client, query);
+            client.executeUpdate("INSERT INTO " + table + " VALUES ('2031-01-01 00:00+00', 2.5)");
+            List<String> newRows = copyRows(client, query);
+            assertThat(newRows.subList(0, newRows.size() - 1)).isEqualTo(oldRows);
+            assertThat(newRows.getLast()).isEqualTo("2031-01-01 00:00:00+00\t2.5");
+        }
+    }
+
+    private static List<String> copyRows(Client client, String query) throws IOException, SQLException {
+        client.executeUpdate("SET TIME ZONE 'UTC'");
+        StringWriter output = new StringWriter();
+        client.getCopyManager().copyOut("COPY (" + query + ") TO STDOUT", output);
+        return output.toString().lines().toList();
+    }
+}
