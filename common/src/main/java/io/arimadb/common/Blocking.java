@@ -7,6 +7,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Blocking calls that report thread interruption as {@link ErrorCode#QUERY_CANCELED}. */
 public final class Blocking {
@@ -25,6 +27,29 @@ public final class Blocking {
             Throwables.throwIfUnchecked(cause);
             throw new ArimadbException(ErrorCode.INTERNAL_ERROR, cause.toString(), cause);
         }
+    }
+
+    /** As {@link #await}, but interruption also cancels the future. */
+    public static <T> T awaitOrCancel(Future<T> future) {
+        try {
+            return await(future);
+        } finally {
+            future.cancel(true);
+        }
+    }
+
+    /** Returns whether the future succeeded within {@code timeout}, or rethrows its failure as {@link #await} does. */
+    public static boolean waitUntilDone(Future<?> future, Duration timeout) {
+        try {
+            future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            return false;
+        } catch (InterruptedException e) {
+            throw toCanceled(e);
+        } catch (CancellationException | ExecutionException e) {
+            await(future);
+        }
+        return true;
     }
 
     public static void sleep(Duration duration) {

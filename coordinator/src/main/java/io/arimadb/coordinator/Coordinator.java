@@ -18,7 +18,6 @@ import io.arimadb.coordinator.table.TableService;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.WorkerHealth;
 import io.grpc.BindableService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,8 +43,9 @@ public final class Coordinator implements AutoCloseable {
             WorkerDirectory workerDirectory = new WorkerDirectory(channels);
             membership = new HeartbeatMembership(catalog);
             services.add(new MembershipService(catalog, membership, workerDirectory));
-            BlockClient blockClient = new BlockClient(workerDirectory, membership, new WorkerHealth());
-            BlockPlacement placement = new BlockPlacement(catalog, membership, blockClient.health());
+            BlockClient blockClient = new BlockClient(workerDirectory, membership);
+            BlockPlacement placement = new BlockPlacement(
+                    catalog, membership, workerDirectory.getScheduler().getHealth());
             tables = new ReplicatedTables(catalog, blockClient, placement);
             closeActions.push(tables::close);
             maintenance = new Maintenance(catalog, membership, workerDirectory, placement, catalog::getCoordinators);

@@ -4,6 +4,7 @@ import com.google.common.base.Enums;
 import com.google.common.base.Throwables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.scheduler.NoResponseException;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -110,10 +111,24 @@ public final class RpcCalls {
         Status status = Status.fromThrowable(failure);
         Metadata trailers = Status.trailersFromThrowable(failure);
         String codeName = trailers == null ? null : trailers.get(ERROR_CODE);
+        if (codeName == null && isMessageTooLarge(status)) {
+            // Every node would fail in the same way, so this must not be retried.
+            return new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a message between nodes exceeds the limit of %d bytes: %s"
+                            .formatted(Transport.MAX_MESSAGE_BYTES, status.getDescription()),
+                    failure);
+        }
         if (codeName == null) {
             return new NoResponseException(failure);
         }
         ErrorCode code = Enums.getIfPresent(ErrorCode.class, codeName).or(ErrorCode.INTERNAL_ERROR);
         return new ArimadbException(code, String.valueOf(status.getDescription()), failure);
+    }
+
+    /** gRPC uses the same status code for a peer that objects to the rate of pings. */
+    private static boolean isMessageTooLarge(Status status) {
+        return status.getCode() == Status.Code.RESOURCE_EXHAUSTED
+                && String.valueOf(status.getDescription()).contains("exceeds maximum size");
     }
 }

@@ -2,16 +2,38 @@ package io.arimadb.rpc;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.scheduler.Clock;
+import io.arimadb.rpc.scheduler.Scheduler;
+import io.arimadb.rpc.scheduler.SystemClock;
 import io.grpc.Channel;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
-/** Resolves worker ids, which is how messages name workers, to connections. Thread-safe. */
+/**
+ * A process's access to the workers: resolves worker ids, which is how messages name workers, to connections, and has
+ * the scheduler for calls on them. Thread-safe.
+ */
 public final class WorkerDirectory {
-    private final RpcChannels channels;
+    private final Function<NodeAddress, Channel> transport;
+    private final Scheduler scheduler;
     private volatile Map<Integer, NodeAddress> addresses = Map.of();
 
+    /** Uses the network, real time and virtual threads. */
     public WorkerDirectory(RpcChannels channels) {
-        this.channels = channels;
+        this(channels::getChannel, SystemClock.INSTANCE, new Random(), Transport.VIRTUAL_THREADS);
+    }
+
+    public WorkerDirectory(
+            Function<NodeAddress, Channel> transport, Clock clock, RandomGenerator random, Executor executor) {
+        this.transport = transport;
+        this.scheduler = new Scheduler(clock, random, executor, RpcCalls::toException);
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
     }
 
     /** Replaces the whole directory. */
@@ -28,6 +50,6 @@ public final class WorkerDirectory {
         if (address == null) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "the address of worker " + workerId + " is unknown");
         }
-        return WorkerIdCheck.attachWorkerId(channels.getChannel(address), workerId);
+        return WorkerIdCheck.attachWorkerId(transport.apply(address), workerId);
     }
 }

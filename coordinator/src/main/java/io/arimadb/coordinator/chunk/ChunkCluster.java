@@ -12,6 +12,6 @@ public record ChunkCluster(Catalog catalog, Membership membership, ChunkClient c
     }
 
     WorkerSet getWorkersExcept(Set<Integer> excludedIds) {
-        return new WorkerSet(membership, client.health(), excludedIds);
+        return new WorkerSet(membership, client.getScheduler().getHealth(), excludedIds);
     }
 }

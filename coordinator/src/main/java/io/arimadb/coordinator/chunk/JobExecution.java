@@ -6,9 +6,9 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.chunk.ChunkPlacement.Assignment;
-import io.arimadb.rpc.NoResponseException;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.scheduler.NoResponseException;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +81,7 @@ final class JobExecution {
         }
         runningAttempts.stream()
                 .filter(attempt -> attempt.late)
-                .forEach(attempt -> cluster.client().health().recordFailure(attempt.getWorkerId()));
+                .forEach(attempt -> cluster.client().getScheduler().getHealth().recordFailure(attempt.getWorkerId()));
         return assignedChunkCount - chunks.size();
     }
 
@@ -146,7 +146,7 @@ final class JobExecution {
             LOGGER.debug("Worker {} failed: {}", attempt.getWorkerId(), attempt.failure.getMessage());
             avoidedWorkerIds.add(attempt.getWorkerId());
             if (attempt.failure instanceof NoResponseException) {
-                cluster.client().health().recordFailure(attempt.getWorkerId());
+                cluster.client().getScheduler().getHealth().recordFailure(attempt.getWorkerId());
             }
             // If most workers fail, the cause is elsewhere, and the rest must not be given the whole series.
             if (avoidedWorkerIds.size()
@@ -164,7 +164,7 @@ final class JobExecution {
             outage.recordProgress();
             if (!attempt.late) {
                 hedgePolicy.recordCompletion(attempt.getWork(), attempt.getElapsedNanos());
-                cluster.client().health().recordSuccess(attempt.getWorkerId());
+                cluster.client().getScheduler().getHealth().recordSuccess(attempt.getWorkerId());
             }
         }
     }

@@ -3,7 +3,7 @@ package io.arimadb.coordinator.chunk;
 import com.google.common.collect.Maps;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.WorkerHealth;
+import io.arimadb.rpc.scheduler.WorkerHealth;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

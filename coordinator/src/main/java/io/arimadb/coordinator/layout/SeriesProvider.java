@@ -16,7 +16,6 @@ import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.storage.KeyRange;
@@ -43,7 +42,7 @@ public final class SeriesProvider implements SeriesSource {
 
     /** Does not block. */
     public SeriesProvider(Catalog catalog, Membership membership, WorkerDirectory directory, long epoch) {
-        cluster = new ChunkCluster(catalog, membership, new ChunkClient(directory, new WorkerHealth()), epoch);
+        cluster = new ChunkCluster(catalog, membership, new ChunkClient(directory), epoch);
         registry = new ChunkRegistry(catalog);
         dispatcher = new ChunkDispatcher(cluster, registry, backgroundExecutor);
         plans = new PlanCache(cluster);

@@ -2,8 +2,8 @@ package io.arimadb.coordinator.maintenance;
 
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.rpc.scheduler.WorkerHealth;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.Collections;

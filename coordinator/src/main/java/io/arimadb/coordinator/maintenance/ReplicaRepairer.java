@@ -7,9 +7,9 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.maintenance.RepairPlanner.BlockCopy;
 import io.arimadb.rpc.RpcCalls;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.arimadb.rpc.scheduler.WorkerHealth;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,13 +36,14 @@ final class ReplicaRepairer {
     private final MaintenanceContext context;
     private final InventoryTracker tracker;
     private final long epoch;
-    private final WorkerHealth targetHealth = new WorkerHealth();
+    private final WorkerHealth targetHealth;
     private OptionalLong unresolvedTransactionId = OptionalLong.empty();
 
     ReplicaRepairer(MaintenanceContext context, InventoryTracker tracker, long epoch) {
         this.context = context;
         this.tracker = tracker;
         this.epoch = epoch;
+        this.targetHealth = context.directory().getScheduler().getHealth();
     }
 
     /** Runs one batch of repairs, and returns whether it changed anything. */

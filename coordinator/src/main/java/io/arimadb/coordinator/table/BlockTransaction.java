@@ -115,7 +115,7 @@ final class BlockTransaction implements Transaction {
     @Override
     public BlockTarget reserveBlock(String tableName) {
         BlockId id = createBlockId();
-        return Retries.retryWhileUnavailable(() -> placement.chooseTarget(tableName, id));
+        return client.retryWhileUnavailable(() -> placement.chooseTarget(tableName, id));
     }
 
     @Override

@@ -54,7 +54,7 @@ final class ReplicaVerifier {
             int workerId = block.getReplicaWorkerIds(index);
             if (!isUnchanged(workerId)) {
                 WrittenBlock current = verified;
-                int holderId = Retries.retryWhileUnavailable(() -> restoreReplica(tableName, current, workerId));
+                int holderId = client.retryWhileUnavailable(() -> restoreReplica(tableName, current, workerId));
                 verified =
                         current.toBuilder().setReplicaWorkerIds(index, holderId).build();
             }
@@ -80,7 +80,7 @@ final class ReplicaVerifier {
         if (client.membership().isLive(workerId)) {
             candidates.addFirst(workerId);
         }
-        return client.health().callHedged(candidates, HEDGE_DELAY, candidateId -> {
+        return client.getScheduler().callAnyWorker(candidates, HEDGE_DELAY, candidateId -> {
             client.getStub(candidateId)
                     .withDeadlineAfter(COPY_TIMEOUT)
                     .copyBlock(CopyBlockRequest.newBuilder()

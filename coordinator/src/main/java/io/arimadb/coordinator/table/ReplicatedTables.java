@@ -59,7 +59,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
             EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
             KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
                     rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
-            WrittenBlock written = Retries.retryWhileUnavailable(
+            WrittenBlock written = client.retryWhileUnavailable(
                     () -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
             return written.toBuilder()
                     .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))

@@ -23,6 +23,6 @@ record TableReader(
     }
 
     <T> T readBlock(BlockEntry block, Function<BlockServiceGrpc.BlockServiceBlockingStub, T> method) {
-        return Retries.retryWhileUnavailable(() -> client.readReplica(replicaFinder.apply(block.id()), method));
+        return client.retryWhileUnavailable(() -> client.readReplica(replicaFinder.apply(block.id()), method));
     }
 }

@@ -15,7 +15,6 @@ import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.ListBlocksRequest;
@@ -57,8 +56,9 @@ public final class InProcessCluster implements AutoCloseable {
         this.directory = directory;
         catalog = new InMemoryCatalog(replicationFactor);
         membership = new HeartbeatMembership(catalog);
-        client = new BlockClient(new WorkerDirectory(channels), membership, new WorkerHealth());
-        placement = new BlockPlacement(catalog, membership, client.health());
+        client = new BlockClient(new WorkerDirectory(channels), membership);
+        placement =
+                new BlockPlacement(catalog, membership, client.getScheduler().getHealth());
         tables = new ReplicatedTables(catalog, client, placement);
         server =
                 RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));
@@ -123,7 +123,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     /** Returns the blocks that a running worker holds. */
     public List<BlockId> listBlocks(int workerId) {
-        BlockIdList list = Retries.retryWhileUnavailable(
+        BlockIdList list = client.retryWhileUnavailable(
                 () -> RpcCalls.call(() -> client.getStub(workerId).listBlocks(ListBlocksRequest.getDefaultInstance())));
         return Lists.transform(list.getIdsList(), BlockMessages::fromMessage);
     }

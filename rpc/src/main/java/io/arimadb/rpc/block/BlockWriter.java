@@ -1,35 +1,34 @@
 package io.arimadb.rpc.block;
 
-import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.common.TaskGroup;
-import io.arimadb.rpc.RpcCalls;
+import io.arimadb.common.Blocking;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.QuorumJob;
+import io.arimadb.rpc.scheduler.RetryPolicy;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
- * Writes a block to its replicas in parallel, replacing a failed or late replica by a spare. A replaced replica may
+ * Writes a block to its replicas in parallel, replacing a failed or straggling replica by a spare. A replaced replica may
  * still store the block; garbage collection removes that copy. Thread-safe.
  */
 public final class BlockWriter {
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(500);
     /** While no replica has answered, the sender is the likely bottleneck, and a spare would add to its load. */
     private static final Duration INITIAL_HEDGE_DELAY = Duration.ofSeconds(5);
+    /** A spare can take a block whatever the reason that a replica refused it. */
+    private static final RetryPolicy RETRY_POLICY = RetryPolicy.withoutBackoff(_ -> true);
 
     private final WorkerDirectory workers;
 
@@ -55,7 +54,7 @@ public final class BlockWriter {
         BlockData data = BlockData.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(block.bytes()))
                 .build();
-        List<Integer> acknowledged = writeReplicas(data, candidates.iterator(), target.getReplicaWorkerIdsCount());
+        List<Integer> acknowledged = writeReplicas(data, candidates, target.getReplicaWorkerIdsCount());
         return WrittenBlock.newBuilder()
                 .setId(BlockMessages.toMessage(block.id()))
                 .setRowCount(block.rowCount())
@@ -66,36 +65,22 @@ public final class BlockWriter {
                 .build();
     }
 
-    private List<Integer> writeReplicas(BlockData data, Iterator<Integer> candidates, int replicaCount) {
-        List<Integer> acknowledged = new ArrayList<>();
-        List<ArimadbException> failures = new ArrayList<>();
-        long startNanos = System.nanoTime();
-        try (TaskGroup<Integer> writes = new TaskGroup<>()) {
-            boolean isLate = false;
-            while (acknowledged.size() < replicaCount) {
-                boolean hasTooFewWrites = acknowledged.size() + writes.getPendingCount() < replicaCount;
-                if ((isLate || hasTooFewWrites) && candidates.hasNext()) {
-                    int workerId = candidates.next();
-                    writes.start(() -> writeReplica(workerId, data));
-                    isLate = false;
-                    continue;
-                }
-                if (hasTooFewWrites) {
-                    throw createWriteFailure(failures, replicaCount);
-                }
-                Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-                Future<Integer> finished = writes.pollFinished(
-                        acknowledged.isEmpty() ? INITIAL_HEDGE_DELAY : Comparators.max(MIN_HEDGE_DELAY, elapsed));
-                if (finished == null) {
-                    isLate = true;
-                } else if (finished.state() == Future.State.SUCCESS) {
-                    acknowledged.add(finished.resultNow());
-                } else {
-                    failures.add(RpcCalls.toException(finished.exceptionNow()));
-                }
-            }
+    private List<Integer> writeReplicas(BlockData data, List<Integer> candidates, int replicaCount) {
+        Scheduler scheduler = workers.getScheduler();
+        try {
+            QuorumJob<Integer> job = new QuorumJob<>(
+                    Lists.transform(
+                            candidates,
+                            workerId -> scheduler.createCandidate(workerId, () -> writeReplica(workerId, data))),
+                    replicaCount,
+                    INITIAL_HEDGE_DELAY);
+            scheduler.runJob(job, RETRY_POLICY);
+            return job.getResults();
+        } catch (ArimadbException e) {
+            Blocking.checkInterrupted();
+            throw new ArimadbException(
+                    e.getCode(), "cannot write %d replicas of a block: %s".formatted(replicaCount, e.getMessage()), e);
         }
-        return acknowledged;
     }
 
     private int writeReplica(int workerId, BlockData data) {
@@ -103,15 +88,5 @@ public final class BlockWriter {
                 .withDeadlineAfter(WRITE_TIMEOUT)
                 .writeBlock(data);
         return workerId;
-    }
-
-    private static ArimadbException createWriteFailure(List<ArimadbException> failures, int replicaCount) {
-        ArimadbException cause = failures.stream()
-                .reduce((chosen, next) -> chosen.getCode() == ErrorCode.DISK_FULL ? chosen : next)
-                .orElseGet(() -> new ArimadbException(ErrorCode.UNAVAILABLE, "too few distinct workers"));
-        return new ArimadbException(
-                cause.getCode(),
-                "cannot write %d replicas of a block: %s".formatted(replicaCount, cause.getMessage()),
-                cause);
     }
 }

@@ -1,6 +1,5 @@
 package io.arimadb.worker.block;
 
-import io.arimadb.rpc.HedgedCall;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
@@ -40,7 +39,7 @@ final class BlockReplicator {
 
     /** Returns the bytes of the first intact copy that a source delivers. */
     byte[] fetchBlock(BlockId id, List<Integer> sourceWorkerIds) {
-        return HedgedCall.call(sourceWorkerIds, HEDGE_DELAY, workerId -> {
+        return workers.getScheduler().callAnyWorker(sourceWorkerIds, HEDGE_DELAY, workerId -> {
             byte[] bytes = BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
                     .withDeadlineAfter(FETCH_TIMEOUT)
                     .readBlock(BlockMessages.toMessage(id))

@@ -3,7 +3,6 @@ package io.arimadb.worker.chunk;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.Acknowledgement;
@@ -44,7 +43,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             ChunkStore store, Function<BlockId, Block> blockOpener, WorkerDirectory directory, FairExecutor executor) {
         this.store = store;
         this.executor = executor;
-        this.peers = new ChunkClient(directory, new WorkerHealth());
+        this.peers = new ChunkClient(directory);
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);

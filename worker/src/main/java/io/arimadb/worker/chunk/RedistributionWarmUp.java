@@ -7,7 +7,6 @@ import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.TlsFiles;
 import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -58,7 +57,7 @@ public record RedistributionWarmUp(
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
             ChunkService service = new ChunkService(store, id -> blocks.get(id.sequence()), directory, executor);
-            ChunkClient client = new ChunkClient(directory, new WorkerHealth());
+            ChunkClient client = new ChunkClient(directory);
             try (RpcServer server = RpcServer.start(host, 0, tls, List.of(service))) {
                 directory.update(Map.of(0, new NodeAddress(host, server.getPort())));
                 for (int round = 0; round < ROUND_COUNT; round++) {

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.TaskGroup;
-import io.arimadb.rpc.HedgedCall;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.FetchRowsRequest;
@@ -77,7 +76,7 @@ final class RowFetcher {
                 () -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)),
                 () -> fetchRows(template, sources, lease));
         // The relay gets the time to hedge by itself first.
-        return HedgedCall.call(routes, getHedgeDelay().multipliedBy(3), Supplier::get);
+        return peers.getScheduler().callAnyTarget(routes, getHedgeDelay().multipliedBy(3), Supplier::get);
     }
 
     private Duration getHedgeDelay() {

@@ -10,7 +10,6 @@ import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.WorkerHealth;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -119,7 +118,7 @@ class RedistributionTest {
                     .addChunks(PlannedChunk.newBuilder().setId(id).setStoredRowCount(CHUNK_ROW_COUNT))
                     .build();
 
-            new ChunkClient(workers, new WorkerHealth()).call(0, stub -> stub.buildChunks(request));
+            new ChunkClient(workers).call(0, stub -> stub.buildChunks(request));
 
             ChunkView view = ChunkStore.toWholeView(id);
             Readings readings = chunkStores

@@ -1,4 +1,4 @@
-package io.arimadb.rpc;
+package io.arimadb.rpc.scheduler;
 
 import com.google.common.base.Throwables;
 import io.arimadb.common.ArimadbException;
@@ -8,7 +8,7 @@ import io.arimadb.common.ErrorCode;
 public final class NoResponseException extends ArimadbException {
     private static final long serialVersionUID = 1;
 
-    NoResponseException(Throwable cause) {
+    public NoResponseException(Throwable cause) {
         super(
                 ErrorCode.UNAVAILABLE,
                 "a node did not respond: " + Throwables.getRootCause(cause).getMessage(),

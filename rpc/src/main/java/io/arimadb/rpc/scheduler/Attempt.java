@@ -1,0 +1,33 @@
+package io.arimadb.rpc.scheduler;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.ArimadbException;
+import java.util.List;
+
+/** One call that runs some tasks of a {@link Job}. Those that are not done when it ends are assigned again. */
+public interface Attempt<R> {
+    /** The worker id of an attempt on another kind of node, whose health is not tracked. */
+    int NO_WORKER = -1;
+
+    /** The hedge delay of an attempt that cannot be hedged at present. */
+    long NO_HEDGE = Long.MAX_VALUE;
+
+    int getWorkerId();
+
+    List<Integer> getTaskIndexes();
+
+    /** Starts the call without blocking. The future is canceled if the job ends first. */
+    ListenableFuture<R> startCall();
+
+    /** Takes the result, of which some or all may be for tasks that are done already. */
+    void acceptResult(R result, long elapsedNanos);
+
+    /** Is told of a failure that the job's {@link RetryPolicy} tolerates. */
+    default void acceptFailure(ArimadbException failure) {}
+
+    /**
+     * Returns the time since its start at which the attempt becomes a straggler. The scheduler asks again at that time,
+     * after other attempts end, and at least five times a second.
+     */
+    long getHedgeDelayNanos(long elapsedNanos);
+}

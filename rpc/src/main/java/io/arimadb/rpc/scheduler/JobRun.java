@@ -1,0 +1,311 @@
+package io.arimadb.rpc.scheduler;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.SettableFuture;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of one {@link Job}. Its events, which are the ends of attempts and of timers, run one at a time;
+ * those of different jobs run in parallel.
+ *
+ * <p>A task that is not done is either unassigned or belongs to one timely attempt. An attempt that ends or becomes a
+ * straggler gives its tasks back. A straggler keeps running, and may still finish first.
+ */
+final class JobRun implements JobState {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JobRun.class);
+
+    /** A check visits every running attempt, so the attempts that end within this time share one. */
+    private static final long MIN_CHECK_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+    private static final long MAX_CHECK_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
+    private final Scheduler scheduler;
+    private final Clock clock;
+    private final WorkerHealth health;
+    private final Job job;
+    private final Backoff backoff;
+    private final Executor events;
+    private final SettableFuture<Job> completion = SettableFuture.create();
+    private final Set<Call<?>> runningCalls = new LinkedHashSet<>();
+    private final Set<Integer> avoidedWorkerIds = new HashSet<>();
+    private final BitSet unassignedIndexes = new BitSet();
+    private final Timer assignmentTimer = new Timer(this::assignTasks);
+    private final Timer stragglerTimer = new Timer(this::hedgeStragglers);
+
+    /** All tasks below this index are done. */
+    private int doneIndexCount;
+
+    private int stragglerCount;
+    private int hedgeRoundCount;
+
+    JobRun(Scheduler scheduler, Job job, Backoff backoff) {
+        this.scheduler = scheduler;
+        this.clock = scheduler.getClock();
+        this.health = scheduler.getHealth();
+        this.job = job;
+        this.backoff = backoff;
+        this.events = MoreExecutors.newSequentialExecutor(scheduler.getExecutor());
+    }
+
+    ListenableFuture<?> start() {
+        unassignedIndexes.set(0, job.getTaskCount());
+        completion.addListener(this::stopCalls, events);
+        events.execute(() -> handleEvent(this::assignTasks));
+        return completion;
+    }
+
+    @Override
+    public Set<Integer> getAvoidedWorkerIds() {
+        return Collections.unmodifiableSet(avoidedWorkerIds);
+    }
+
+    @Override
+    public void clearAvoidedWorkers() {
+        avoidedWorkerIds.clear();
+    }
+
+    @Override
+    public int getTimelyAttemptCount() {
+        return runningCalls.size() - stragglerCount;
+    }
+
+    @Override
+    public int getHedgeRoundCount() {
+        return hedgeRoundCount;
+    }
+
+    @Override
+    public void postponeAssignment(ArimadbException cause) {
+        assignmentTimer.expireWithin(backoff.recordFailure(cause));
+    }
+
+    private void handleEvent(Runnable handler) {
+        if (completion.isDone()) {
+            return;
+        }
+        try {
+            handler.run();
+            if (isJobDone()) {
+                backoff.recordProgress();
+                runningCalls.stream().filter(call -> call.isStraggler).forEach(Call::penalizeWorker);
+                stopCalls();
+                completion.set(job);
+            }
+        } catch (RuntimeException | Error e) {
+            stopCalls();
+            completion.setException(e);
+        }
+    }
+
+    private boolean isJobDone() {
+        while (doneIndexCount < job.getTaskCount() && job.isDone(doneIndexCount)) {
+            doneIndexCount++;
+        }
+        return doneIndexCount == job.getTaskCount();
+    }
+
+    private void assignTasks() {
+        List<Integer> taskIndexes = unassignedIndexes.stream()
+                .filter(index -> !job.isDone(index))
+                .boxed()
+                .toList();
+        unassignedIndexes.clear();
+        if (taskIndexes.isEmpty()) {
+            return;
+        }
+        taskIndexes.forEach(unassignedIndexes::set);
+        List<Call<?>> calls = new ArrayList<>();
+        for (Attempt<?> attempt : job.assignTasks(taskIndexes, this)) {
+            attempt.getTaskIndexes().forEach(unassignedIndexes::clear);
+            Call<?> call = new Call<>(attempt);
+            runningCalls.add(call);
+            calls.add(call);
+            call.result.addListener(() -> handleEvent(() -> finishCall(call)), events);
+        }
+        calls.forEach(call -> scheduleCheck(call.getNanosUntilHedge()));
+    }
+
+    private <R> void finishCall(Call<R> call) {
+        removeCall(call);
+        try {
+            acceptResult(call, Objects.requireNonNull(Futures.getDone(call.result)));
+        } catch (ExecutionException | CancellationException e) {
+            acceptFailure(call, scheduler.decodeFailure(e));
+        }
+        if (!call.isStraggler) {
+            releaseTasks(call);
+        }
+        if (!unassignedIndexes.isEmpty() && !assignmentTimer.isRunning()) {
+            assignTasks();
+        }
+        if (getTimelyAttemptCount() > 0) {
+            scheduleCheck(0);
+        }
+    }
+
+    private <R> void acceptResult(Call<R> call, R result) {
+        call.attempt.acceptResult(result, call.getElapsedNanos());
+        if (call.attempt.getTaskIndexes().stream().anyMatch(job::isDone)) {
+            backoff.recordProgress();
+            if (!call.isStraggler) {
+                health.recordSuccess(call.attempt.getWorkerId());
+            }
+        } else if (!call.isStraggler) {
+            postponeAssignment(new ArimadbException(
+                    ErrorCode.INSUFFICIENT_RESOURCES,
+                    "worker " + call.attempt.getWorkerId() + " completed none of its tasks"));
+        }
+    }
+
+    private void acceptFailure(Call<?> call, ArimadbException failure) {
+        LOGGER.debug("An attempt on worker {} failed: {}", call.attempt.getWorkerId(), failure.getMessage());
+        backoff.checkRetryable(failure);
+        avoidedWorkerIds.add(call.attempt.getWorkerId());
+        if (failure instanceof NoResponseException) {
+            call.penalizeWorker();
+        }
+        call.attempt.acceptFailure(failure);
+        if (!call.isStraggler) {
+            postponeAssignment(failure);
+        }
+    }
+
+    private void hedgeStragglers() {
+        List<Call<?>> stragglers = new ArrayList<>();
+        for (Call<?> call : runningCalls) {
+            if (!call.isStraggler) {
+                long remainingNanos = call.getNanosUntilHedge();
+                if (remainingNanos > 0) {
+                    scheduleCheck(remainingNanos);
+                } else {
+                    stragglers.add(call);
+                }
+            }
+        }
+        for (Call<?> call : stragglers) {
+            int workerId = call.attempt.getWorkerId();
+            LOGGER.debug("Worker {} is a straggler after {} ms", workerId, call.getElapsedNanos() / 1_000_000);
+            call.isStraggler = true;
+            stragglerCount++;
+            health.addStraggler(workerId);
+            avoidedWorkerIds.add(workerId);
+            releaseTasks(call);
+        }
+        if (!stragglers.isEmpty()) {
+            hedgeRoundCount++;
+            assignTasks();
+        }
+    }
+
+    private void scheduleCheck(long delayNanos) {
+        stragglerTimer.expireWithin(Math.clamp(delayNanos, MIN_CHECK_DELAY_NANOS, MAX_CHECK_DELAY_NANOS));
+    }
+
+    private void releaseTasks(Call<?> call) {
+        for (int index : call.attempt.getTaskIndexes()) {
+            unassignedIndexes.set(index, !job.isDone(index));
+        }
+    }
+
+    private void removeCall(Call<?> call) {
+        runningCalls.remove(call);
+        if (call.isStraggler) {
+            stragglerCount--;
+            health.removeStraggler(call.attempt.getWorkerId());
+        }
+    }
+
+    private void stopCalls() {
+        assignmentTimer.cancel();
+        stragglerTimer.cancel();
+        for (Call<?> call : List.copyOf(runningCalls)) {
+            removeCall(call);
+            call.result.cancel(true);
+        }
+    }
+
+    /** A started attempt. */
+    private final class Call<R> {
+        final Attempt<R> attempt;
+        final long startNanos = clock.getNanos();
+        final ListenableFuture<R> result;
+        boolean isStraggler;
+
+        Call(Attempt<R> attempt) {
+            this.attempt = attempt;
+            this.result = attempt.startCall();
+        }
+
+        long getElapsedNanos() {
+            return clock.getNanos() - startNanos;
+        }
+
+        long getNanosUntilHedge() {
+            long elapsedNanos = getElapsedNanos();
+            return attempt.getHedgeDelayNanos(elapsedNanos) - elapsedNanos;
+        }
+
+        void penalizeWorker() {
+            health.recordFailure(attempt.getWorkerId());
+        }
+    }
+
+    /** Runs an event once, at the earliest time that was requested since it last ran. */
+    private final class Timer {
+        private final Runnable handler;
+        private @Nullable ListenableFuture<?> expiry;
+        private long expiryNanos;
+
+        Timer(Runnable handler) {
+            this.handler = handler;
+        }
+
+        boolean isRunning() {
+            return expiry != null;
+        }
+
+        void expireWithin(long delayNanos) {
+            long requestedNanos = clock.getNanos() + delayNanos;
+            if (expiry != null && expiryNanos - requestedNanos <= 0) {
+                return;
+            }
+            cancel();
+            ListenableFuture<?> started = clock.startTimer(delayNanos);
+            expiry = started;
+            expiryNanos = requestedNanos;
+            started.addListener(() -> expire(requestedNanos), events);
+        }
+
+        void cancel() {
+            if (expiry != null) {
+                expiry.cancel(false);
+                expiry = null;
+            }
+        }
+
+        private void expire(long requestedNanos) {
+            if (expiry != null && expiry.isDone() && expiryNanos == requestedNanos) {
+                expiry = null;
+                handleEvent(handler);
+            }
+        }
+    }
+}
