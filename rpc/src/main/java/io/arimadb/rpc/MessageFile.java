@@ -36,6 +36,13 @@ public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
         syncPath(file);
     }
 
+    /** Replaces {@code file} atomically and durably. */
+    public void replaceFile(Path file, T message) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        writeMessage(temporaryFile, message);
+        publishFile(temporaryFile, file);
+    }
+
     public T readMessage(Path file) throws IOException {
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
         int checksumOffset = content.limit() - Integer.BYTES;
@@ -58,6 +65,16 @@ public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
     public static void publishFile(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         syncPath(target.resolveSibling("."));
+    }
+
+    /** Creates {@code directory} and its missing ancestors, each of them durably. */
+    public static synchronized void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            syncPath(parent);
+        }
     }
 
     /** Syncs a directory and its direct entries. */

@@ -34,6 +34,7 @@ public abstract class AbstractCatalog implements Catalog {
     private final List<Consumer<CatalogState>> listeners = new CopyOnWriteArrayList<>();
     private final Map<CompletableFuture<CatalogState>, Predicate<CatalogState>> watches = new ConcurrentHashMap<>();
     private final Object publicationLock = new Object();
+    private final WitnessReports witnessReports = new WitnessReports(this::getLocalState);
     private long lastSequence;
     private volatile CatalogState state = CatalogState.EMPTY;
 
@@ -52,6 +53,16 @@ public abstract class AbstractCatalog implements Catalog {
     @Override
     public final CatalogState getLocalState() {
         return state;
+    }
+
+    @Override
+    public long getFullyReplicatedIndex() {
+        return state.getLogIndex();
+    }
+
+    @Override
+    public final WitnessReports getWitnessReports() {
+        return witnessReports;
     }
 
     @Override

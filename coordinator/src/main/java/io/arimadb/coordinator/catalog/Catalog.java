@@ -51,6 +51,12 @@ public interface Catalog {
     /** Returns the leader as this coordinator last saw it. */
     OptionalInt getLeaderId();
 
+    /** Returns a log index that every coordinator, reachable or not, is known to have committed. */
+    long getFullyReplicatedIndex();
+
+    /** Returns where nodes report the positions that they have seen. A rolled-back catalog is unavailable. */
+    WitnessReports getWitnessReports();
+
     /** Ends a subscription or a service. */
     interface Registration extends AutoCloseable {
         @Override

@@ -18,6 +18,7 @@ public final class CatalogCodec {
     public static StoredCatalog encodeState(CatalogState state) {
         StoredCatalog.Builder message = StoredCatalog.newBuilder()
                 .setLogIndex(state.logIndex)
+                .setLineage(state.lineage.toMessage())
                 .setClusterId(state.getClusterId())
                 .setReplicationFactor(state.getReplicationFactor())
                 .setLastTransactionId(state.transactions.lastId())
@@ -52,6 +53,7 @@ public final class CatalogCodec {
     public static CatalogState decodeState(StoredCatalog message) {
         StateBuilder state = new StateBuilder();
         state.logIndex = message.getLogIndex();
+        state.lineage = Lineage.decodeLineage(message.getLineage());
         state.settings = new ClusterSettings(message.getClusterId(), message.getReplicationFactor());
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());
         state.lastTableId = message.getLastTableId();

@@ -15,6 +15,7 @@ public final class CatalogState {
     public static final CatalogState EMPTY = new CatalogState(new StateBuilder());
 
     final long logIndex;
+    final Lineage lineage;
     final ClusterSettings settings;
     final PSortedMap<Integer, Session> sessions;
     final UserRegistry users;
@@ -27,6 +28,7 @@ public final class CatalogState {
 
     CatalogState(StateBuilder builder) {
         logIndex = builder.logIndex;
+        lineage = builder.lineage;
         settings = builder.settings;
         sessions = builder.sessions;
         users = builder.users;
@@ -41,6 +43,10 @@ public final class CatalogState {
     /** Returns the log index of the last applied record, which orders states across coordinators. */
     public long getLogIndex() {
         return logIndex;
+    }
+
+    public Lineage getLineage() {
+        return lineage;
     }
 
     /** Returns the cluster's random identity, which is empty until the cluster is created. */
@@ -137,10 +143,11 @@ public final class CatalogState {
 
     /**
      * Returns whether the block's transaction is closed and nothing references the block. Once true, it stays true, so
-     * a lagging state is safe to ask.
+     * a lagging state is safe to ask. A block of a history that was lost is never garbage.
      */
     public boolean isGarbage(BlockId blockId) {
         return transactions.isClosed(blockId.transactionId())
+                && !lineage.isSkipped(blockId.transactionId())
                 && !blocks.replicas().containsKey(blockId);
     }
 

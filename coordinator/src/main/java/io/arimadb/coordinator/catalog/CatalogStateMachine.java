@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CommandOutcome;
 import java.util.Optional;
@@ -14,9 +15,14 @@ import org.slf4j.LoggerFactory;
 /** The catalog's transition function. It is pure: the next state depends only on the state and the log entry. */
 public final class CatalogStateMachine {
     /** Increase this whenever a record could be applied differently, such as when a command is added. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStateMachine.class);
+
+    /** An incarnation skips this many transaction ids, plus a random number of {@link #RANDOM_SKIP_BITS} bits. */
+    private static final long MIN_SKIPPED_ID_COUNT = 1L << 32;
+
+    private static final int RANDOM_SKIP_BITS = 40;
 
     private CatalogStateMachine() {}
 
@@ -33,10 +39,11 @@ public final class CatalogStateMachine {
                     "catalog record %d has format version %d; this release reads up to %d"
                             .formatted(logIndex, record.getFormatVersion(), FORMAT_VERSION));
         }
-        Session session = findSession(state, record);
+        CatalogState previous = record.getNonce() == 0 ? state : advanceLineage(state, record, term, logIndex);
+        Session session = findSession(previous, record);
         StateBuilder next = session != null && session.isNewCommand(record)
-                ? applyCommand(state, session, record, term)
-                : new StateBuilder(state);
+                ? applyCommand(previous, session, record, term)
+                : new StateBuilder(previous);
         next.logIndex = logIndex;
         return new CatalogState(next);
     }
@@ -52,6 +59,23 @@ public final class CatalogStateMachine {
     public static long getBootId(CatalogState state, int coordinatorId) {
         Session session = state.sessions.get(coordinatorId);
         return session == null ? 0 : session.bootId();
+    }
+
+    /** The first record of a term starts an incarnation, whose transaction ids, and so block ids, no other history has. */
+    private static CatalogState advanceLineage(CatalogState state, CatalogRecord record, long term, long logIndex) {
+        StateBuilder next = new StateBuilder(state);
+        CatalogPosition.Builder position = state.lineage.position().toBuilder();
+        if (term != position.getTerm()) {
+            position.setTerm(term).setIncarnation(record.getNonce());
+            next.transactions = next.transactions.skipIds(
+                    MIN_SKIPPED_ID_COUNT + (record.getNonce() >>> (Long.SIZE - RANDOM_SKIP_BITS)));
+            next.lineage = next.lineage.withSkippedIds(state.transactions.lastId() + 1, next.transactions.lastId());
+        }
+        next.lineage = next.lineage.withPosition(position.setClusterId(state.getClusterId())
+                .setLogIndex(logIndex)
+                .setTimeMicros(record.getTimeMicros())
+                .build());
+        return new CatalogState(next);
     }
 
     private static @Nullable Session findSession(CatalogState state, CatalogRecord record) {

@@ -32,6 +32,16 @@ record SearchRegistry(
         }
     }
 
+    SearchRegistry skipIds(long searchCount, long fitCount) {
+        return new SearchRegistry(
+                searchesById,
+                idsByFirstFitId,
+                idsByRequest,
+                pinnedSnapshots,
+                lastSearchId + searchCount,
+                lastFitId + fitCount);
+    }
+
     static SearchRegistry createEmpty(long lastSearchId, long lastFitId) {
         return new SearchRegistry(
                 TreePMap.empty(), TreePMap.empty(), HashTreePMap.empty(), TreePMap.empty(), lastSearchId, lastFitId);

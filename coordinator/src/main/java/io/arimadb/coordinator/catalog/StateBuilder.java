@@ -8,6 +8,7 @@ import org.pcollections.TreePMap;
 /** The mutable parts of the next {@link CatalogState}. A refused command discards its builder. */
 final class StateBuilder {
     long logIndex;
+    Lineage lineage = Lineage.EMPTY;
     ClusterSettings settings = new ClusterSettings("", 0);
     PSortedMap<Integer, Session> sessions = TreePMap.empty();
     UserRegistry users = UserRegistry.EMPTY;
@@ -22,6 +23,7 @@ final class StateBuilder {
 
     StateBuilder(CatalogState state) {
         logIndex = state.logIndex;
+        lineage = state.lineage;
         settings = state.settings;
         sessions = state.sessions;
         users = state.users;

@@ -6,7 +6,7 @@ import java.util.List;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** The open transactions. Ids are consecutive, so an id up to {@code lastId} that is not open is closed for good. */
+/** The open transactions. Ids increase, so an id up to {@code lastId} that is not open is closed for good. */
 record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) {
     static final TransactionRegistry EMPTY = new TransactionRegistry(TreePMap.empty(), 0);
 
@@ -33,6 +33,10 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
                 .map(OpenTransaction::id)
                 .toList();
         return new TransactionRegistry(open.minusAll(ids), lastId);
+    }
+
+    TransactionRegistry skipIds(long count) {
+        return new TransactionRegistry(open, lastId + count);
     }
 
     boolean isClosed(long id) {

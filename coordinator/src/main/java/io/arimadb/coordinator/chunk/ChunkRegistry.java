@@ -7,6 +7,7 @@ import com.google.common.collect.MultimapBuilder;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -23,6 +24,8 @@ public final class ChunkRegistry {
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     /** The home workers of outdated chunks. Their replacements inherit them, which keeps a series balanced. */
     private final Map<Position, Integer> formerHomes = new HashMap<>();
+
+    private final ListMultimap<Integer, ChunkId> lostHistoryIds = ArrayListMultimap.create();
 
     public ChunkRegistry(Catalog catalog) {
         this.catalog = catalog;
@@ -43,7 +46,7 @@ public final class ChunkRegistry {
                             : candidate.id.getVersion() <= current.version()
                                     && untilNow.isUnchanged(candidate.interval, snapshot.version()))
                     .findFirst()
-                    .orElseGet(() -> addChunk(position, snapshot.version()));
+                    .orElseGet(() -> addChunk(position, createChunkId(position, snapshot.version())));
             chunk.storedRowCount = Math.toIntExact(interval.rowCount());
             chunk.useCount++;
             acquired.add(chunk);
@@ -55,14 +58,18 @@ public final class ChunkRegistry {
         released.forEach(chunk -> chunk.useCount--);
     }
 
-    /** Records a chunk that a worker received from an earlier driver. */
+    /** Records a chunk that a worker received from an earlier driver. One from a lost history is only dropped. */
     synchronized void addHolder(ChunkId id, int workerId, long bootId, boolean isHome) {
+        if (!catalog.getLocalState().getLineage().includesRecord(id.getIncarnation(), id.getLogIndex())) {
+            lostHistoryIds.put(workerId, id);
+            return;
+        }
         Position position =
                 new Position(id.getTableId(), id.getColumnIndex(), BlockMessages.fromMessage(id.getInterval()));
         Chunk chunk = chunks.get(position).stream()
                 .filter(candidate -> candidate.id.equals(id))
                 .findFirst()
-                .orElseGet(() -> addChunk(position, id.getVersion()));
+                .orElseGet(() -> addChunk(position, id));
         chunk.bootIdsByHolder.put(workerId, bootId);
         if (isHome) {
             chunk.homeWorkerId = workerId;
@@ -72,7 +79,8 @@ public final class ChunkRegistry {
     /** Forgets the unused chunks whose rows have changed or whose table is gone, and returns their ids by holder. */
     synchronized ListMultimap<Integer, ChunkId> removeOutdatedChunks() {
         Map<Long, Changes> changesByTable = Map.copyOf(Maps.transformValues(getCurrentTables(), Changes::new));
-        ListMultimap<Integer, ChunkId> removed = ArrayListMultimap.create();
+        ListMultimap<Integer, ChunkId> removed = ArrayListMultimap.create(lostHistoryIds);
+        lostHistoryIds.clear();
         chunks.entries().removeIf(entry -> {
             Chunk chunk = entry.getValue();
             Changes changes = changesByTable.get(chunk.id.getTableId());
@@ -103,13 +111,20 @@ public final class ChunkRegistry {
         return Maps.uniqueIndex(catalog.getLocalState().getTables(), TableSnapshot::id);
     }
 
-    private Chunk addChunk(Position position, long version) {
-        Chunk chunk = new Chunk(ChunkId.newBuilder()
+    private ChunkId createChunkId(Position position, long version) {
+        CatalogPosition namedAt = catalog.getLocalState().getLineage().position();
+        return ChunkId.newBuilder()
+                .setIncarnation(namedAt.getIncarnation())
+                .setLogIndex(namedAt.getLogIndex())
                 .setTableId(position.tableId)
                 .setColumnIndex(position.columnIndex)
                 .setInterval(BlockMessages.toMessage(position.interval))
                 .setVersion(version)
-                .build());
+                .build();
+    }
+
+    private Chunk addChunk(Position position, ChunkId id) {
+        Chunk chunk = new Chunk(id);
         List<Chunk> versions = chunks.get(position);
         chunk.homeWorkerId = versions.isEmpty() ? formerHomes.remove(position) : versions.getLast().homeWorkerId;
         versions.add(chunk);

@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.DirectoryUpdate;
 import io.arimadb.rpc.proto.Heartbeat;
 import io.arimadb.rpc.proto.JoinClusterRequest;
@@ -17,6 +18,7 @@ import io.arimadb.rpc.proto.JoinClusterResponse;
 import io.arimadb.rpc.proto.MembershipServiceGrpc;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
     @Override
     public void joinCluster(JoinClusterRequest request, StreamObserver<JoinClusterResponse> observer) {
         RpcCalls.respond(observer, () -> {
+            // Before the read, which waits for an election that this report must be able to prevent.
+            catalog.getWitnessReports()
+                    .reportPosition("the worker at " + request.getAddress(), request.getCatalogPosition());
             CatalogState state = catalog.read();
             checkClusterId(state, request);
             return JoinClusterResponse.newBuilder()
@@ -136,6 +141,8 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
             if (ended) {
                 return;
             }
+            Optional<CatalogPosition> newPosition = catalog.getWitnessReports()
+                    .reportPosition("the worker at " + heartbeat.getAddress(), heartbeat.getCatalogPosition());
             if (!isRegistered(heartbeat)) {
                 endStream();
                 updates.onError(RpcCalls.toStatusException(new ArimadbException(
@@ -149,6 +156,8 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
             if (snapshot.version > heartbeat.getDirectoryVersion()) {
                 updates.onNext(snapshot.getUpdateSince(heartbeat.getDirectoryVersion()));
             }
+            newPosition.ifPresent(position -> updates.onNext(
+                    DirectoryUpdate.newBuilder().setCatalogPosition(position).build()));
         }
 
         @Override

@@ -49,6 +49,7 @@ public final class WorkerMembership implements AutoCloseable {
     private final Context.CancellableContext context = Context.ROOT.withCancellation();
 
     private final IdentityFile identityFile;
+    private final CatalogWitness witness;
     private final NodeAddress address;
     private final RpcChannels channels;
     private final WorkerDirectory directory;
@@ -66,6 +67,7 @@ public final class WorkerMembership implements AutoCloseable {
             Supplier<List<SegmentUsage>> segmentUsage,
             LongSupplier lostBlockCount) {
         this.identityFile = new IdentityFile(dataDirectory);
+        this.witness = new CatalogWitness(dataDirectory);
         this.address = advertisedAddress;
         this.channels = channels;
         this.directory = directory;
@@ -105,9 +107,14 @@ public final class WorkerMembership implements AutoCloseable {
         return identityFile.getIdentity().getDiskId();
     }
 
+    public CatalogWitness getWitness() {
+        return witness;
+    }
+
     @Override
     public void close() {
         context.close();
+        witness.close();
     }
 
     private void startRetryLoop(String name, Runnable action) {
@@ -140,6 +147,7 @@ public final class WorkerMembership implements AutoCloseable {
                 .setClusterId(identity.getClusterId())
                 .setDiskId(identity.getDiskId())
                 .setAddress(address.toString())
+                .setCatalogPosition(witness.getLatestPosition())
                 .build();
         JoinClusterResponse response = HedgedCall.call(
                 coordinators,
@@ -181,6 +189,7 @@ public final class WorkerMembership implements AutoCloseable {
                 .addAllSegments(segmentUsage.get())
                 .setLostBlockCount(lostBlockCount.getAsLong())
                 .setDirectoryVersion(directoryVersion)
+                .setCatalogPosition(witness.getLatestPosition())
                 .build();
     }
 
@@ -201,6 +210,7 @@ public final class WorkerMembership implements AutoCloseable {
         @Override
         public void onNext(DirectoryUpdate update) {
             applyUpdate(update);
+            witness.recordPosition(update.getCatalogPosition());
         }
 
         @Override

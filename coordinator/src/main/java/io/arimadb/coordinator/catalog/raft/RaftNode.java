@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -66,6 +67,7 @@ final class RaftNode implements AutoCloseable {
             Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
+    private final SecureRandom nonces = new SecureRandom();
     private final RpcServer rpcServer;
     private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
     private volatile RaftServer.@Nullable Division division;
@@ -191,12 +193,15 @@ final class RaftNode implements AutoCloseable {
     }
 
     Future<Acknowledgement> appendLocally(CatalogRecord record) {
+        // The nonce is odd, since 0 marks a record of format version 1.
+        byte[] content =
+                record.toBuilder().setNonce(nonces.nextLong() | 1).build().toByteArray();
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(toPeerId(config.coordinatorId()))
                 .setGroupId(GROUP_ID)
                 .setCallId(lastCallId.incrementAndGet())
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(record.toByteArray())))
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(content)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {

@@ -13,7 +13,11 @@ import org.apache.ratis.util.TimeDuration;
 /** The Ratis configuration. */
 final class RaftSettings {
     static final int MAX_RECORD_BYTES = 4_000_000;
-    static final int SNAPSHOT_INTERVAL_ENTRIES = 10_000;
+    /** Fault tests lower this and {@link #SEGMENT_BYTES}, so that short runs write, purge and install snapshots. */
+    static final int SNAPSHOT_INTERVAL_ENTRIES = Integer.getInteger("arimadb.snapshotIntervalEntries", 10_000);
+
+    static final SizeInBytes SEGMENT_BYTES =
+            SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
     static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(600);
     static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
 
@@ -48,9 +52,10 @@ final class RaftSettings {
     private static void configureLog(RaftProperties properties) {
         // Logging the commit index doubles the fsyncs, and a restarted node waits for a leader anyway.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.ONE_MB);
-        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.ONE_MB);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_BYTES);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_BYTES);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);

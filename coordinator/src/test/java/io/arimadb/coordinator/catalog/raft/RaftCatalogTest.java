@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,9 +56,14 @@ class RaftCatalogTest extends RaftCatalogTestBase {
 
         cluster.stopNodes(leaderId);
 
-        assertThat(clients.stream().flatMap(client -> client.join().stream()).sorted())
-                .isEqualTo(LongStream.rangeClosed(1, 800).boxed().toList());
-        assertThat(follower.read().getOpenTransactions()).hasSize(800);
+        List<Long> returnedIds = clients.stream()
+                .flatMap(client -> client.join().stream())
+                .sorted()
+                .toList();
+        assertThat(follower.read().getOpenTransactions())
+                .hasSize(800)
+                .extracting(OpenTransaction::id)
+                .isEqualTo(returnedIds);
     }
 
     @ParameterizedTest

@@ -1,0 +1,43 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.rpc.proto.CatalogRecord;
+
+/** The transition that accepts the loss of every commit after a surviving state. */
+public final class CatalogRecovery {
+    /** Clients may still hold the ids of lost searches and fits, which must not come to name other models. */
+    private static final long SKIPPED_SEARCH_ID_COUNT = 1_000_000;
+
+    private static final long SKIPPED_FIT_ID_COUNT = 100_000_000;
+
+    private CatalogRecovery() {}
+
+    /**
+     * Returns the state that continues {@code survivor}. {@code term} and {@code logIndex} must exceed those of the lost
+     * commits.
+     */
+    public static CatalogState createRecoveredState(
+            CatalogState survivor, long term, long logIndex, long nonce, long timeMicros) {
+        StateBuilder next = new StateBuilder(survivor);
+        // An open transaction may have committed in the lost history, so its blocks are not garbage.
+        for (OpenTransaction transaction : survivor.getOpenTransactions()) {
+            next.transactions = next.transactions.closeTransaction(transaction.id());
+            next.lineage = next.lineage.withSkippedIds(transaction.id(), transaction.id());
+        }
+        // Running workers ignore a directory whose version is below one from the lost history.
+        for (WorkerEntry worker : survivor.getWorkers()) {
+            next.workers = next.workers.putWorker(CatalogMessages.toWorker(CatalogMessages.toMessage(worker).toBuilder()
+                    .setVersion(worker.version() + logIndex - survivor.logIndex)
+                    .build()));
+        }
+        next.searches = next.searches.skipIds(SKIPPED_SEARCH_ID_COUNT, SKIPPED_FIT_ID_COUNT);
+        next.lineage = next.lineage.withRecoveryTerm(term);
+        return CatalogStateMachine.applyRecord(
+                new CatalogState(next),
+                CatalogRecord.newBuilder()
+                        .setNonce(nonce)
+                        .setTimeMicros(timeMicros)
+                        .build(),
+                term,
+                logIndex);
+    }
+}

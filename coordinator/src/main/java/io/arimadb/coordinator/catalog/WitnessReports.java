@@ -1,0 +1,46 @@
+package io.arimadb.coordinator.catalog;
+
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogPosition;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * The positions that workers and coordinators have seen committed, and that the local state does not account for. A
+ * state that merely lags accounts for them soon. Thread-safe.
+ */
+public final class WitnessReports {
+    private final Supplier<CatalogState> localState;
+    private final Map<String, CatalogPosition> positionsByWitness = new ConcurrentHashMap<>();
+
+    public WitnessReports(Supplier<CatalogState> localState) {
+        this.localState = localState;
+    }
+
+    /**
+     * Records what a node has seen, and returns the local position if the node should adopt it instead.
+     *
+     * @param witness names the node in error messages
+     */
+    @CanIgnoreReturnValue
+    public Optional<CatalogPosition> reportPosition(String witness, CatalogPosition position) {
+        Lineage lineage = localState.get().getLineage();
+        if (!lineage.accountsFor(position)) {
+            positionsByWitness.put(witness, position);
+            return Optional.empty();
+        }
+        return Optional.of(lineage.position()).filter(local -> CatalogPositions.isAfter(local, position));
+    }
+
+    /** Returns the open reports about one cluster, by witness. */
+    public Map<String, CatalogPosition> getOpenReports(String clusterId) {
+        positionsByWitness.values().removeIf(localState.get().getLineage()::accountsFor);
+        return Map.copyOf(Maps.filterValues(
+                positionsByWitness,
+                position -> !clusterId.isEmpty() && position.getClusterId().equals(clusterId)));
+    }
+}

@@ -1,0 +1,86 @@
+package io.arimadb.worker.membership;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.WitnessServiceGrpc;
+import io.arimadb.storage.CorruptDataException;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remembers how far the catalog has progressed, so that coordinators whose disks were rolled back learn it from this
+ * worker. A thread of its own saves the position, since a slow disk must not delay heartbeats.
+ */
+public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplBase implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogWitness.class);
+    private static final MessageFile<CatalogPosition> FORMAT = new MessageFile<>(0x41524350, CatalogPosition.parser());
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+
+    private final Path file;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread saverThread;
+    private volatile CatalogPosition latestPosition;
+
+    CatalogWitness(Path dataDirectory) {
+        file = dataDirectory.resolve("catalog-position");
+        CatalogPosition savedPosition = RpcCalls.call(this::readPosition);
+        latestPosition = savedPosition;
+        saverThread = Thread.ofPlatform().daemon().name("catalog-witness").start(() -> savePositions(savedPosition));
+    }
+
+    CatalogPosition getLatestPosition() {
+        return latestPosition;
+    }
+
+    synchronized void recordPosition(CatalogPosition position) {
+        if (CatalogPositions.isAfter(position, latestPosition)) {
+            latestPosition = position;
+        }
+    }
+
+    @Override
+    public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
+        RpcCalls.respond(observer, this::getLatestPosition);
+    }
+
+    @Override
+    public void close() {
+        closed.countDown();
+        Uninterruptibles.joinUninterruptibly(saverThread, SAVE_INTERVAL);
+    }
+
+    private CatalogPosition readPosition() throws IOException {
+        try {
+            return Files.exists(file) ? FORMAT.readMessage(file) : CatalogPosition.getDefaultInstance();
+        } catch (CorruptDataException e) {
+            LOGGER.warn("Discarding the witnessed catalog position: {}", e.getMessage());
+            return CatalogPosition.getDefaultInstance();
+        }
+    }
+
+    private void savePositions(CatalogPosition initialPosition) {
+        CatalogPosition savedPosition = initialPosition;
+        for (boolean isClosed = false; !isClosed; ) {
+            isClosed = Uninterruptibles.awaitUninterruptibly(closed, SAVE_INTERVAL);
+            CatalogPosition position = latestPosition;
+            try {
+                if (!position.equals(savedPosition)) {
+                    FORMAT.replaceFile(file, position);
+                    savedPosition = position;
+                }
+            } catch (IOException e) {
+                LOGGER.debug("Cannot save the catalog position in {}", file, e);
+            }
+        }
+    }
+}
