@@ -4,49 +4,59 @@ import static io.arimadb.storage.codec.PageCodec.PADDING_BYTES;
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CorruptDataException;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.codec.ByteReader;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.Reference;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 
 /**
- * An immutable block file in memory, usually memory-mapped; {@link BlockReader} decodes its rows. A block is thread-safe
- * and unaffected by interruption. After {@link #revokeAccess}, reads fail with {@link ErrorCode#UNAVAILABLE}.
+ * An immutable block file in memory, usually memory-mapped; {@link BlockReader} decodes its rows. Thread-safe.
  *
  * <p>The header is decoded to the heap once, and each page is copied before it is verified, so a change to the file under
  * the mapping cannot give wrong rows.
  */
 public final class Block {
-    private final MemorySegment file;
+    private final ByteSource source;
+    private final int byteCount;
     private final BlockHeader header;
     private final int headerSize;
     private final Consumer<CorruptDataException> corruptionListener;
-    private final StampedLock accessLock = new StampedLock();
-    private boolean isRevoked;
+
+    /** The bytes of a block file. */
+    @FunctionalInterface
+    public interface ByteSource {
+        /** Throws {@link CorruptDataException} if the bytes are gone or unreadable. */
+        void copyBytes(int offset, byte[] target, int count);
+    }
 
     /**
-     * Verifies the header of {@code file}.
+     * Verifies the header of {@code file}, and keeps no reference to that segment.
      *
+     * @param source supplies the same bytes to all later reads
      * @param corruptionListener called by a reader that finds a corrupt page, before it throws
      */
-    public Block(MemorySegment file, Consumer<CorruptDataException> corruptionListener) {
-        this.file = file;
+    public Block(MemorySegment file, ByteSource source, Consumer<CorruptDataException> corruptionListener) {
+        this.source = source;
         this.header = BlockHeader.decode(file);
-        this.headerSize = (int) file.byteSize() - header.getPagesByteCount();
+        this.byteCount = (int) file.byteSize();
+        this.headerSize = byteCount - header.getPagesByteCount();
         this.corruptionListener = corruptionListener;
     }
 
     public static Block wrap(byte[] bytes) {
-        return new Block(MemorySegment.ofArray(bytes), _ -> {});
+        return wrap(MemorySegment.ofArray(bytes), _ -> {});
+    }
+
+    /** Returns a block that reads its pages from {@code file}. */
+    public static Block wrap(MemorySegment file, Consumer<CorruptDataException> corruptionListener) {
+        return new Block(
+                file,
+                (offset, target, count) -> MemorySegment.copy(file, JAVA_BYTE, offset, target, 0, count),
+                corruptionListener);
     }
 
     public BlockId getId() {
@@ -58,7 +68,7 @@ public final class Block {
     }
 
     public int getByteCount() {
-        return (int) file.byteSize();
+        return byteCount;
     }
 
     public KeyRange getKeyRange() {
@@ -77,8 +87,8 @@ public final class Block {
     public byte[] toByteArray() {
         byte[] bytes = new byte[getByteCount()];
         try {
-            copyBytes(0, bytes, bytes.length);
-        } catch (InternalError e) {
+            source.copyBytes(0, bytes, bytes.length);
+        } catch (CorruptDataException | InternalError e) {
             throw reportCorruption(0, e);
         }
         return bytes;
@@ -93,16 +103,6 @@ public final class Block {
                 loadPage(columnIndex, pageIndex, buffer);
             }
         }
-    }
-
-    /**
-     * Waits for running accesses to the file and fails later ones. The owner calls this before it unmaps the file, because
-     * closing a shared arena sets the interrupt flag of each thread that is accessing it.
-     */
-    public void revokeAccess() {
-        long stamp = accessLock.writeLock();
-        isRevoked = true;
-        accessLock.unlockWrite(stamp);
     }
 
     long[] getPageFirstKeys() {
@@ -124,7 +124,7 @@ public final class Block {
         int offset = getPageOffset(columnIndex, pageIndex);
         int size = getPageOffset(columnIndex, pageIndex + 1) - offset;
         try {
-            copyBytes(offset, buffer, size);
+            source.copyBytes(offset, buffer, size);
             return Checksums.verify(buffer, size);
         } catch (CorruptDataException | InternalError e) {
             // The JVM throws InternalError for a mapped page that is truncated or unreadable.
@@ -134,21 +134,6 @@ public final class Block {
 
     private int getPageOffset(int columnIndex, int pageIndex) {
         return headerSize + header.pageOffsets()[columnIndex * getPageFirstKeys().length + pageIndex];
-    }
-
-    private void copyBytes(int offset, byte[] target, int count) {
-        Lock lock = accessLock.asReadLock();
-        lock.lock();
-        try {
-            if (isRevoked) {
-                throw new ArimadbException(ErrorCode.UNAVAILABLE, "block " + getId() + " was closed during a read");
-            }
-            MemorySegment.copy(file, JAVA_BYTE, offset, target, 0, count);
-        } finally {
-            lock.unlock();
-            // The owner may unmap the file as soon as this object is unreachable.
-            Reference.reachabilityFence(this);
-        }
     }
 
     private CorruptDataException reportCorruption(int offset, Throwable cause) {

@@ -26,10 +26,12 @@ final class BlockDirectory {
     private static final int MAX_WRITE_BYTE_COUNT = 1 << 20;
 
     private final Path path;
+    private final MappingPool mappings;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger blockCount = new AtomicInteger();
 
-    BlockDirectory(Path segmentDirectory) {
+    BlockDirectory(Path segmentDirectory, MappingPool mappings) {
+        this.mappings = mappings;
         path = segmentDirectory.resolve("blocks").toAbsolutePath();
     }
 
@@ -75,7 +77,7 @@ final class BlockDirectory {
     BlockFile reserveFile(BlockId id, long byteCount) {
         usedBytes.addAndGet(byteCount);
         blockCount.incrementAndGet();
-        return new BlockFile(id, this, byteCount);
+        return new BlockFile(id, this, byteCount, mappings);
     }
 
     void releaseFile(BlockFile file) {

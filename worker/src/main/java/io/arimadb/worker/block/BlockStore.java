@@ -39,7 +39,13 @@ public final class BlockStore implements AutoCloseable {
 
     /** Opens the store. A {@code diskBudgetBytes} of 0 leaves the file system as the only limit. */
     public BlockStore(List<Path> segmentDirectories, long diskBudgetBytes) {
-        this.directories = segmentDirectories.stream().map(BlockDirectory::new).toList();
+        this(segmentDirectories, diskBudgetBytes, new MappingPool(MappingPool.DEFAULT_CAPACITY));
+    }
+
+    BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MappingPool mappings) {
+        this.directories = segmentDirectories.stream()
+                .map(path -> new BlockDirectory(path, mappings))
+                .toList();
         this.diskBudgetBytes = diskBudgetBytes == 0 ? Long.MAX_VALUE : diskBudgetBytes;
         try {
             for (BlockDirectory directory : directories) {
@@ -60,7 +66,8 @@ public final class BlockStore implements AutoCloseable {
         }
         try {
             return file.open(failure -> markLost(file, failure));
-        } catch (CorruptDataException e) {
+        } catch (CorruptDataException | InternalError e) {
+            // The JVM throws InternalError for a mapped header that is truncated or unreadable.
             markLost(file, e);
             throw new CorruptDataException("block " + id + " is corrupt: " + e.getMessage(), e);
         } catch (NoSuchFileException e) {
@@ -84,7 +91,7 @@ public final class BlockStore implements AutoCloseable {
         try {
             file.verify();
             return true;
-        } catch (CorruptDataException | NoSuchFileException e) {
+        } catch (CorruptDataException | NoSuchFileException | InternalError e) {
             markLost(file, e);
             return false;
         } catch (IOException e) {
@@ -203,7 +210,7 @@ public final class BlockStore implements AutoCloseable {
     }
 
     /** Does nothing if {@code file} was deleted or replaced in the meantime. */
-    private void markLost(BlockFile file, Exception cause) {
+    private void markLost(BlockFile file, Throwable cause) {
         try {
             runLocked(file.getId(), "quarantine", () -> {
                 if (unregisterFile(file)) {
@@ -245,7 +252,7 @@ public final class BlockStore implements AutoCloseable {
         }
     }
 
-    private static ArimadbException toIoFailure(String action, IOException cause) {
+    static ArimadbException toIoFailure(String action, IOException cause) {
         ErrorCode code = cause instanceof ClosedByInterruptException ? ErrorCode.QUERY_CANCELED : ErrorCode.IO_ERROR;
         return new ArimadbException(code, "cannot " + action + ": " + cause, cause);
     }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -194,6 +195,36 @@ class BlockStoreTest {
 
         assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
         assertThat(store.getLostBlockCount()).isZero();
+    }
+
+    @Test
+    void openBlocksShareALimitedNumberOfMappings() throws IOException {
+        Path maps = Path.of("/proc/self/maps");
+        assumeTrue(Files.isReadable(maps));
+        store = new BlockStore(List.of(directory.resolve("segment-0")), 0, new MappingPool(3));
+        List<Block> blocks = new ArrayList<>();
+        for (int sequence = 0; sequence < 12; sequence++) {
+            BlockId id = new BlockId(7, sequence);
+            store.write(encodeBlock(id, MAPPED_ROW_COUNT));
+            blocks.add(store.open(id));
+        }
+
+        blocks.parallelStream().forEach(block -> assertThat(readValues(block)).isEqualTo(VALUES));
+
+        assertThat(Files.readAllLines(maps))
+                .filteredOn(line -> line.contains(directory.toString()))
+                .hasSizeBetween(1, 3);
+        assertThat(store.getLostBlockCount()).isZero();
+    }
+
+    @Test
+    void detectsTruncationWhileTheMappingIsEvicted() throws IOException {
+        store = new BlockStore(List.of(directory.resolve("segment-0")), 0, new MappingPool(0));
+        Block block = store.open(ID);
+        Files.write(blockPath, new byte[10]);
+
+        assertFailsWith(ErrorCode.DATA_CORRUPTED, () -> readValues(block));
+        assertBlockLost();
     }
 
     private void assertBlockLost() {
