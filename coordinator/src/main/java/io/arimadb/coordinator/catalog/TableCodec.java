@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.pcollections.PSortedMap;
-import org.pcollections.TreePVector;
 
 /**
  * Encodes or decodes a sequence of table snapshots, oldest first. Each is a delta against its predecessor, so hundreds
@@ -71,7 +70,7 @@ final class TableCodec {
                 base.schema(),
                 message.getVersion(),
                 blocks,
-                TreePVector.from(tombstones),
+                List.copyOf(tombstones),
                 changeLog);
         predecessorsByTableId.put(table.id(), table);
         return table;

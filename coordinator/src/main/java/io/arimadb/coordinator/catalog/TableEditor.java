@@ -1,5 +1,9 @@
 package io.arimadb.coordinator.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -9,15 +13,15 @@ import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
-import java.util.ArrayList;
 import java.util.List;
 import org.pcollections.PSortedMap;
-import org.pcollections.TreePVector;
 
 /** Applies one transaction or compaction to the tables and the block locations. */
 final class TableEditor {
     private final CatalogState previous;
     private final StateBuilder next;
+    /** By table name. A tombstone carries its commit order, so all those of a transaction can be applied at its end. */
+    private final ListMultimap<String, Tombstone> pendingTombstones = ArrayListMultimap.create();
 
     TableEditor(CatalogState previous, StateBuilder next) {
         this.previous = previous;
@@ -44,6 +48,7 @@ final class TableEditor {
                 changeTable(actor, statement, index);
             }
         }
+        List.copyOf(pendingTombstones.keySet()).forEach(this::applyTombstones);
     }
 
     void replaceBlocks(CatalogCommand.ReplaceBlocks command) {
@@ -83,6 +88,7 @@ final class TableEditor {
             case TRUNCATE -> deleteRange(table, new Tombstone(KeyRange.ALL, order));
             case DROP -> {
                 deleteRange(table, new Tombstone(KeyRange.ALL, order));
+                applyTombstones(table.name());
                 next.tables = next.tables.minus(table.name());
             }
             case CREATE, KIND_NOT_SET ->
@@ -101,26 +107,18 @@ final class TableEditor {
         next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges));
     }
 
-    /** Retires the blocks inside the tombstone's range, and stores the tombstone only if it cuts another block. */
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
-        List<BlockId> coveredIds = new ArrayList<>();
-        boolean cutsBlock = false;
-        for (BlockEntry block : table.getBlocks()) {
-            if (tombstone.range().encloses(block.keyRange())) {
-                coveredIds.add(block.id());
-            } else {
-                cutsBlock |= tombstone.appliesTo(block);
-            }
-        }
-        TableSnapshot changed = coveredIds.isEmpty() ? table : dropSpentTombstones(retireBlocks(table, coveredIds));
-        if (cutsBlock) {
-            List<Tombstone> retained = changed.tombstones().stream()
-                    .filter(earlier -> !tombstone.range().encloses(earlier.range()))
-                    .toList();
-            changed = changed.withManifest(
-                    changed.blocksById(), TreePVector.from(retained).plus(tombstone));
-        }
-        next.putTable(changed.withChange(tombstone.commitOrder().version(), List.of(tombstone.range())));
+        pendingTombstones.put(table.name(), tombstone);
+        next.putTable(table.withChange(tombstone.commitOrder().version(), List.of(tombstone.range())));
+    }
+
+    /** Retires the blocks inside a pending tombstone's range, and stores the tombstones that cut other blocks. */
+    private void applyTombstones(String tableName) {
+        List<Tombstone> added = pendingTombstones.removeAll(tableName);
+        TableSnapshot table = requireNonNull(next.tables.get(tableName));
+        table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added));
+        next.putTable(dropSpentTombstones(
+                table.withManifest(table.blocksById(), TombstoneSweeps.appendTombstones(table.tombstones(), added))));
     }
 
     private TableSnapshot addBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
@@ -151,10 +149,7 @@ final class TableEditor {
      * blocks, and the compaction is refused if such a block has left the table.
      */
     private static TableSnapshot dropSpentTombstones(TableSnapshot table) {
-        List<BlockEntry> blocks = table.tombstones().isEmpty() ? List.of() : List.copyOf(table.getBlocks());
-        List<Tombstone> effective = table.tombstones().stream()
-                .filter(tombstone -> blocks.stream().anyMatch(tombstone::appliesTo))
-                .toList();
-        return table.withManifest(table.blocksById(), TreePVector.from(effective));
+        return table.withManifest(
+                table.blocksById(), TombstoneSweeps.findEffectiveTombstones(table.getBlocks(), table.tombstones()));
     }
 }

@@ -9,9 +9,7 @@ import io.arimadb.storage.TableSchema;
 import java.util.Collection;
 import java.util.List;
 import org.pcollections.PSortedMap;
-import org.pcollections.PVector;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePVector;
 
 /**
  * An immutable view of a table. Snapshots with equal {@code id} and {@code version} have the same rows, though
@@ -28,12 +26,12 @@ public record TableSnapshot(
         TableSchema schema,
         long version,
         PSortedMap<BlockId, BlockEntry> blocksById,
-        PVector<Tombstone> tombstones,
+        List<Tombstone> tombstones,
         ChangeLog changeLog) {
     public static final long UNCOMMITTED_ID = 0;
 
     static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
-        return new TableSnapshot(id, name, owner, schema, 1, TreePMap.empty(), TreePVector.empty(), ChangeLog.EMPTY);
+        return new TableSnapshot(id, name, owner, schema, 1, TreePMap.empty(), List.of(), ChangeLog.EMPTY);
     }
 
     /** Returns the manifest, ordered by block id. */
@@ -65,7 +63,7 @@ public record TableSnapshot(
         return olderVersion > version ? KeyRangeSet.ALL : changeLog.getRangesChangedSince(olderVersion);
     }
 
-    TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, PVector<Tombstone> newTombstones) {
+    TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, List<Tombstone> newTombstones) {
         return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog);
     }
 

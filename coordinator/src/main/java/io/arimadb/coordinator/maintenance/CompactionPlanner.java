@@ -31,9 +31,8 @@ final class CompactionPlanner {
             return ImmutableList.sortedCopyOf(
                     Comparator.comparing(BlockEntry::commitOrder).thenComparing(BlockEntry::id), smallBlocks);
         }
-        List<Tombstone> tombstones = List.copyOf(table.tombstones());
         return table.getBlocks().stream()
-                .filter(block -> needsRewrite(block, tombstones))
+                .filter(block -> needsRewrite(block, table.tombstones()))
                 .filter(isReadable)
                 .limit(1)
                 .toList();
