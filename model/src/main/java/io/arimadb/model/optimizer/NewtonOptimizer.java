@@ -42,6 +42,16 @@ public final class NewtonOptimizer {
 
         /** Called when the point that was evaluated last becomes the current point. */
         default void onAccept() {}
+
+        /** Returns the error of {@code ln(SSE) / 2} at the current point. */
+        default double getRelativeError() {
+            return SUMMATION_ERROR;
+        }
+
+        /** Asked before each trial step from {@code point}. Returning true ends the run, not converged. */
+        default boolean shouldStop(double[] point, boolean isNewtonStep, double predictedDecrease) {
+            return false;
+        }
     }
 
     /** The last accepted point, with the expansion of the sum of squares in coefficients there. */
@@ -105,6 +115,9 @@ public final class NewtonOptimizer {
             // Next to the unit circle, a step within the tolerance can still lower SSE measurably: take it if it does.
             if (negligible && predictedDecrease < estimateRoundingError()) {
                 return true;
+            }
+            if (function.shouldStop(point, step.isNewton(), predictedDecrease)) {
+                return false;
             }
             double gainRatio = predictedDecrease > 0 ? tryPoint(trialPoint, trialCoefficients, predictedDecrease) : 0;
             if (negligible && gainRatio <= MIN_GAIN_RATIO) {
@@ -210,7 +223,7 @@ public final class NewtonOptimizer {
                     * (Math.abs(sumOfSquares.gradient()[i])
                             + spacing * Math.abs(sumOfSquares.hessian()[i][i]));
         }
-        return SUMMATION_ERROR + 4 * change / sumOfSquares.value();
+        return function.getRelativeError() + 4 * change / sumOfSquares.value();
     }
 
     private boolean leavesBox(int index, double direction) {
