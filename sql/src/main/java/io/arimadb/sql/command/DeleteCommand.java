@@ -1,36 +1,23 @@
 package io.arimadb.sql.command;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.DiscreteDomain;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Condition;
+import io.arimadb.sql.statement.Expression;
 import io.arimadb.sql.statement.Statement;
-import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.sql.type.ComparisonOperator;
+import io.arimadb.sql.type.KeySet;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.util.List;
-import java.util.Set;
 
 /** Plans and runs DELETE by reducing its condition to ranges of keys. */
 public record DeleteCommand(QueryEngine engine, QueryContext context) {
-    private static final BigInteger MIN_KEY = BigInteger.valueOf(Long.MIN_VALUE);
-
-    /** Ranges are half-open, so that adjacent ones merge, and unbounded integers, so that no bound overflows. */
-    private static final Range<BigInteger> ALL_KEYS = Range.closedOpen(MIN_KEY, MIN_KEY.negate());
-
     public Plan planDelete(Statement.Delete delete, List<PgType> declaredTypes) {
         PgType keyType = resolveKeyType(delete);
         ExpressionEvaluator evaluator = new ExpressionEvaluator(context, declaredTypes);
@@ -57,68 +44,22 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
 
     private long deleteRows(Statement.Delete delete, ExpressionEvaluator.Values values) {
         long rowCount = 0;
-        for (Range<BigInteger> range : findKeys(delete.condition(), resolveKeyType(delete), values)
-                .subRangeSet(ALL_KEYS)
-                .asRanges()) {
-            ContiguousSet<BigInteger> keys = ContiguousSet.create(range, DiscreteDomain.bigIntegers());
-            if (!keys.isEmpty()) {
-                rowCount += context.getTransaction()
-                        .deleteRange(
-                                delete.tableName(),
-                                new KeyRange(
-                                        keys.first().longValueExact(),
-                                        keys.last().longValueExact()));
-            }
+        for (KeyRange range :
+                findKeys(delete.condition(), resolveKeyType(delete), values).getRanges()) {
+            rowCount += context.getTransaction().deleteRange(delete.tableName(), range);
         }
         return rowCount;
     }
 
-    private RangeSet<BigInteger> findKeys(Condition condition, PgType keyType, ExpressionEvaluator.Values values) {
-        RangeSet<BigInteger> keys = TreeRangeSet.create();
-        switch (condition) {
-            case Condition.Or or -> or.operands().forEach(operand -> keys.addAll(findKeys(operand, keyType, values)));
-            case Condition.And and -> {
-                keys.add(Range.all());
-                and.operands()
-                        .forEach(operand -> keys.removeAll(
-                                findKeys(operand, keyType, values).complement()));
-            }
-            case Condition.Comparison comparison -> {
-                Object bound = values.getValue(comparison.bound());
-                if (bound != null) {
-                    keys.add(createRange(
-                            comparison.operator(), toExactKey(bound, values.getType(comparison.bound()), keyType)));
-                }
-            }
-        }
-        return keys;
-    }
-
-    private static Range<BigInteger> createRange(String operator, BigDecimal bound) {
-        BigInteger firstKeyAtOrAbove = bound.setScale(0, RoundingMode.CEILING).toBigInteger();
-        BigInteger firstKeyAbove =
-                bound.setScale(0, RoundingMode.FLOOR).toBigInteger().add(BigInteger.ONE);
-        return switch (operator) {
-            case "<" -> Range.lessThan(firstKeyAtOrAbove);
-            case "<=" -> Range.lessThan(firstKeyAbove);
-            case ">" -> Range.atLeast(firstKeyAbove);
-            case ">=" -> Range.atLeast(firstKeyAtOrAbove);
-            case "=" -> Range.closedOpen(firstKeyAtOrAbove, firstKeyAbove);
-            default -> throw new IllegalArgumentException("unknown operator " + operator);
+    private KeySet findKeys(Condition condition, PgType keyType, ExpressionEvaluator.Values values) {
+        return switch (condition) {
+            case Condition.Or(List<Condition> operands) ->
+                KeySet.unionAll(Lists.transform(operands, operand -> findKeys(operand, keyType, values)));
+            case Condition.And(List<Condition> operands) ->
+                KeySet.intersectAll(Lists.transform(operands, operand -> findKeys(operand, keyType, values)));
+            case Condition.Comparison(String _, ComparisonOperator operator, Expression bound) ->
+                KeySet.findMatches(
+                        keyType, operator, values.getValue(bound), values.getType(bound), context.getTimeZone());
         };
-    }
-
-    /** Expresses a bound in the unit of the keys without rounding it: {@code ts < 1.4} must include the key 1. */
-    private BigDecimal toExactKey(Object bound, PgType boundType, PgType keyType) {
-        if (bound instanceof Number number
-                && Casts.isFinite(number)
-                && Set.of(PgType.INT2, PgType.INT4, PgType.INT8).contains(keyType)) {
-            return Casts.toBigDecimal(number);
-        }
-        if (keyType == PgType.DATE && (boundType == PgType.TIMESTAMP || boundType == PgType.TIMESTAMPTZ)) {
-            return toExactKey(bound, boundType, PgType.TIMESTAMP)
-                    .divide(BigDecimal.valueOf(DateTimes.MICROS_PER_DAY), MathContext.DECIMAL128);
-        }
-        return BigDecimal.valueOf(ColumnTypes.toKey(Casts.castValue(bound, boundType, keyType, context.getTimeZone())));
     }
 }

@@ -1,12 +1,13 @@
 package io.arimadb.sql.statement;
 
+import io.arimadb.sql.type.ComparisonOperator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The WHERE clause of a DELETE. */
 public sealed interface Condition {
-    /** {@code columnName operator bound}, where the operator is one of {@code = < <= > >=}. */
-    record Comparison(String columnName, String operator, Expression bound) implements Condition {}
+    /** {@code columnName operator bound}. */
+    record Comparison(String columnName, ComparisonOperator operator, Expression bound) implements Condition {}
 
     /** A conjunction. Without operands it is true. */
     record And(List<Condition> operands) implements Condition {}

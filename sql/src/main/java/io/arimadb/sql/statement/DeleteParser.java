@@ -1,14 +1,12 @@
 package io.arimadb.sql.statement;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.statement.Condition.Comparison;
 import io.arimadb.sql.token.Token;
+import io.arimadb.sql.type.ComparisonOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,8 +14,6 @@ import java.util.function.Supplier;
 /** Parses DELETE, whose condition compares a column with constant expressions. */
 final class DeleteParser {
     private static final int MAX_NESTING_DEPTH = 100;
-    private static final ImmutableMap<String, String> COMMUTED_OPERATORS =
-            ImmutableMap.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
     private static final ImmutableSet<String> TERMINATOR_WORDS =
             ImmutableSet.of("and", "or", "between", "in", "returning");
 
@@ -67,7 +63,7 @@ final class DeleteParser {
             return readColumnPredicate(readColumnName());
         }
         Expression bound = readBound();
-        String operator = requireNonNull(COMMUTED_OPERATORS.get(readOperator()));
+        ComparisonOperator operator = readOperator().swapOperands();
         if (!isAtColumn()) {
             throw createConditionError();
         }
@@ -76,22 +72,26 @@ final class DeleteParser {
 
     private Condition readColumnPredicate(String columnName) {
         if (cursor.acceptWords("between")) {
-            Condition lower = new Comparison(columnName, ">=", readBound());
+            Condition lower = new Comparison(columnName, ComparisonOperator.GREATER_OR_EQUAL, readBound());
             cursor.expectWords("and");
-            return new Condition.And(List.of(lower, new Comparison(columnName, "<=", readBound())));
+            return new Condition.And(
+                    List.of(lower, new Comparison(columnName, ComparisonOperator.LESS_OR_EQUAL, readBound())));
         }
         if (cursor.acceptWords("in")) {
             if (cursor.isAtQuery()) {
                 throw createConditionError();
             }
-            return new Condition.Or(cursor.readParenthesizedList(() -> new Comparison(columnName, "=", readBound())));
+            return new Condition.Or(cursor.readParenthesizedList(
+                    () -> new Comparison(columnName, ComparisonOperator.EQUAL, readBound())));
         }
         return new Comparison(columnName, readOperator(), readBound());
     }
 
     private boolean isAtColumn() {
         Token next = cursor.peekToken(cursor.peekToken(1).isSymbol(".") ? 3 : 1);
-        return cursor.peekToken().isIdentifier() && (isTerminator(next) || next.isSymbol(")") || next.isSymbol(""));
+        return cursor.peekToken().isIdentifier()
+                && !cursor.isAtAnyWord("null", "current_date", "current_timestamp", "localtimestamp")
+                && (isTerminator(next) || next.isSymbol(")") || next.isSymbol(""));
     }
 
     private String readColumnName() {
@@ -106,11 +106,11 @@ final class DeleteParser {
         return cursor.readIdentifier();
     }
 
-    private String readOperator() {
+    private ComparisonOperator readOperator() {
         if (!isOperator(cursor.peekToken())) {
             throw createConditionError();
         }
-        return cursor.readToken().value();
+        return ComparisonOperator.findBySymbol(cursor.readToken().value()).orElseThrow();
     }
 
     private Expression readBound() {
@@ -118,7 +118,8 @@ final class DeleteParser {
     }
 
     private static boolean isOperator(Token token) {
-        return token.kind() == Token.Kind.SYMBOL && COMMUTED_OPERATORS.containsKey(token.value());
+        return token.kind() == Token.Kind.SYMBOL
+                && ComparisonOperator.findBySymbol(token.value()).isPresent();
     }
 
     private static boolean isTerminator(Token token) {

@@ -4,11 +4,13 @@ import com.google.common.collect.Iterators;
 import io.arimadb.common.Blocking;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +24,25 @@ public abstract class Scan {
         return new RowScan(rows);
     }
 
-    public static Scan ofBatches(io.arimadb.coordinator.table.RowCursor cursor) {
-        return new BatchScan(Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
-                .takeWhile(Optional::isPresent)
-                .map(Optional::get)
-                .onClose(cursor::close));
+    /** Returns a scan of the stored rows of each range in turn. It opens all cursors at once, which pins their blocks. */
+    public static Scan ofBatches(
+            List<KeyRange> ranges, Function<KeyRange, io.arimadb.coordinator.table.RowCursor> opener) {
+        Stream<RowBatch> batches = Stream.empty();
+        try {
+            for (KeyRange range : ranges) {
+                var cursor = opener.apply(range);
+                batches = Stream.concat(
+                        batches,
+                        Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
+                                .takeWhile(Optional::isPresent)
+                                .map(Optional::get)
+                                .onClose(cursor::close));
+            }
+        } catch (RuntimeException e) {
+            batches.close();
+            throw e;
+        }
+        return new BatchScan(batches);
     }
 
     /** Returns a cursor that reads this scan without DuckDB. */

@@ -3,6 +3,8 @@ package io.arimadb.sql.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Ordering;
+import com.google.common.collect.Streams;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
@@ -13,7 +15,9 @@ import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import java.math.BigInteger;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -76,12 +80,39 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
         List<Integer> columnIndexes = getColumnIndexes();
-        Optional<KeyRange> range = input.condition().evaluate(execution);
-        Supplier<Aggregates> result = Suppliers.memoize(() -> range.isPresent()
-                ? tables.aggregateRows(input.tableName(), range.get(), columnIndexes)
-                : new Aggregates(
-                        0, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(0, null, null, null))));
+        List<KeyRange> ranges = input.condition().evaluate(execution);
+        Supplier<Aggregates> result = Suppliers.memoize(() -> ranges.stream()
+                .map(range -> tables.aggregateRows(input.tableName(), range, columnIndexes))
+                .reduce(AggregateSource::mergeRanges)
+                .orElse(new Aggregates(
+                        0, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(0, null, null, null)))));
         return createRowType().toScanSource(1, () -> Stream.of(result.get()));
+    }
+
+    private static Aggregates mergeRanges(Aggregates first, Aggregates second) {
+        return new Aggregates(
+                first.rowCount() + second.rowCount(),
+                Streams.zip(first.columns().stream(), second.columns().stream(), AggregateSource::mergeColumns)
+                        .toList());
+    }
+
+    private static ColumnAggregates mergeColumns(ColumnAggregates first, ColumnAggregates second) {
+        long valueCount = first.valueCount() + second.valueCount();
+        if (first.sum() == null || second.sum() == null) {
+            ColumnAggregates present = first.sum() == null ? second : first;
+            return new ColumnAggregates(valueCount, present.sum(), present.min(), present.max());
+        }
+        Ordering<Number> order = Ordering.from(
+                first.sum() instanceof Double
+                        ? Comparator.comparingDouble(Number::doubleValue)
+                        : Comparator.comparingLong(Number::longValue));
+        return new ColumnAggregates(
+                valueCount,
+                first.sum() instanceof BigInteger sum
+                        ? sum.add((BigInteger) second.sum())
+                        : first.sum().doubleValue() + second.sum().doubleValue(),
+                order.min(requireNonNull(first.min()), requireNonNull(second.min())),
+                order.max(requireNonNull(first.max()), requireNonNull(second.max())));
     }
 
     private List<Integer> getColumnIndexes() {

@@ -2,9 +2,9 @@ package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.query.plan.Comparison.Operator;
 import io.arimadb.sql.query.syntax.BuiltInFunctions;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.ComparisonOperator;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +74,11 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
         if (dependsOnRow(expression) || (!isSingleTable() && expression.containsMatch(Node::isQuery))) {
             return Optional.empty();
         }
+        // The constant would evaluate a common table expression again, and could see other values than the query.
+        if (expression.containsMatch(node -> node.hasType("BASE_TABLE"))
+                && commonTables.stream().anyMatch(common -> common.containsMatch(BuiltInFunctions::isVolatile))) {
+            return Optional.empty();
+        }
         // A correlated subquery fails to compile on its own.
         return Compiler.tryCompile(() -> compiler.compileConstant(expression, expectedType, commonTables));
     }
@@ -94,22 +99,23 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
 
     /** Returns comparisons that are together equivalent to {@code condition}, or none. */
     private List<Comparison> findComparisons(Node condition, ResultColumn column) {
-        Map<Operator, Node> operands = findOperands(condition, column.name());
+        Map<ComparisonOperator, Node> operands = findOperands(condition, column.name());
         List<Comparison> comparisons = new ArrayList<>();
         operands.forEach((operator, operand) -> findConstant(operand, column.type())
                 .ifPresent(constant -> comparisons.add(new Comparison(operator, constant))));
         return comparisons.size() == operands.size() ? comparisons : List.of();
     }
 
-    private Map<Operator, Node> findOperands(Node condition, String columnName) {
+    private Map<ComparisonOperator, Node> findOperands(Node condition, String columnName) {
         if (condition.hasType("COMPARE_BETWEEN") && isColumn(condition.getNode("input"), columnName)) {
             return ImmutableMap.of(
-                    Operator.GREATER_OR_EQUAL,
+                    ComparisonOperator.GREATER_OR_EQUAL,
                     condition.getNode("lower"),
-                    Operator.LESS_OR_EQUAL,
+                    ComparisonOperator.LESS_OR_EQUAL,
                     condition.getNode("upper"));
         }
-        Optional<Operator> operator = Operator.findOperator(condition);
+        Optional<ComparisonOperator> operator = ComparisonOperator.findBySymbol(condition.getComparisonOperator())
+                .filter(_ -> condition.hasClass("COMPARISON"));
         if (operator.isPresent() && isColumn(condition.getNode("left"), columnName)) {
             return ImmutableMap.of(operator.get(), condition.getNode("right"));
         }

@@ -17,6 +17,7 @@ import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -83,11 +84,23 @@ final class TablePushdown {
     private RowOrder extractOrder() {
         List<Node> modifiers = select.getNodes("modifiers");
         List<Node> keys = modifiers.isEmpty() ? List.of() : modifiers.getFirst().getNodes("orders");
-        if (keys.size() != 1 || !isTimeColumn(keys.getFirst().getNode("expression"))) {
+        if (keys.size() != 1 || !isTimeColumn(keys.getFirst().getNode("expression")) || isCorrelated()) {
             return RowOrder.UNORDERED;
         }
         select.setField("modifiers", modifiers.subList(1, modifiers.size()));
         return keys.getFirst().hasType("DESCENDING") ? RowOrder.DESCENDING : RowOrder.ASCENDING;
+    }
+
+    /** DuckDB runs a correlated subquery as a join with the outer rows, which does not keep the order of the scan. */
+    private boolean isCorrelated() {
+        List<Node> expressions = new ArrayList<>(select.getChildren("cte_map", "modifiers"));
+        expressions.addAll(select.getNodes("modifiers")
+                .subList(1, select.getNodes("modifiers").size()));
+        return expressions.stream()
+                .anyMatch(expression -> expression.containsMatch(node -> node.hasClass("COLUMN_REF")
+                        && !BuiltInFunctions.isKeywordFunction(node)
+                        && TableColumns.getVisibleColumns(schema).stream()
+                                .noneMatch(column -> block.isColumn(node, column.name()))));
     }
 
     /** Resolves a sort key: a number is a position in the select list, and an alias takes precedence over a column. */

@@ -12,7 +12,6 @@ import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A scan of a table.
@@ -30,19 +29,20 @@ record TableSource(
     @Override
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
-        Optional<KeyRange> range = condition.evaluate(execution);
+        List<KeyRange> ranges = condition.evaluate(execution);
         long limit = limitTerms.stream()
                 .mapToLong(term -> evaluateLimitTerm(term, execution))
                 .reduce(LongMath::saturatedAdd)
                 .orElse(ScanRequest.NO_LIMIT);
-        if (range.isEmpty() || limit == 0) {
+        if (ranges.isEmpty() || limit == 0) {
             return ScanSource.createEmpty(getColumns());
         }
         return new ScanSource(
                 getColumns(),
                 Math.min(limit, tables.getTable(tableName).storedRowCount()),
                 columnIndexes -> Scan.ofBatches(
-                        tables.scanRows(new ScanRequest(tableName, columnIndexes, range.get(), order, limit))));
+                        order == RowOrder.DESCENDING ? ranges.reversed() : ranges,
+                        range -> tables.scanRows(new ScanRequest(tableName, columnIndexes, range, order, limit))));
     }
 
     private static long evaluateLimitTerm(Constant term, Execution execution) {

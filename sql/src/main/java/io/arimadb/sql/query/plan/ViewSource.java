@@ -30,7 +30,7 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions) implem
     public ScanSource open(Execution execution) {
         Map<Integer, KeyRange> ranges = new HashMap<>();
         conditions.forEach(
-                (index, condition) -> condition.evaluate(execution).ifPresent(range -> ranges.put(index, range)));
+                (index, condition) -> condition.evaluate(execution).forEach(range -> ranges.put(index, range)));
         return ranges.size() == conditions.size()
                 ? view.toScanSource(execution.getScope(), ranges)
                 : ScanSource.createEmpty(getColumns());

@@ -32,7 +32,16 @@ public final class BuiltInFunctions {
     private static final ImmutableSet<String> SET_RETURNING =
             splitNames("_pg_expandarray generate_series generate_subscripts unnest");
 
+    private static final ImmutableSet<String> KEYWORD_FUNCTIONS = splitNames("""
+            current_catalog current_date current_role current_schema current_time current_timestamp current_user localtime
+            localtimestamp session_user user""");
+
     private BuiltInFunctions() {}
+
+    /** Returns whether a column reference is really a call without parentheses, such as {@code current_date}. */
+    public static boolean isKeywordFunction(Node reference) {
+        return KEYWORD_FUNCTIONS.contains(String.join(".", reference.getTexts("column_names")));
+    }
 
     /** Returns whether DuckDB's function {@code name} is called unchanged. */
     static boolean isCompatible(String name) {

@@ -34,6 +34,21 @@ public final class Node {
         return getText("type").equals(type);
     }
 
+    /** Returns the SQL operator of a comparison, or of a comparison with ANY row of a subquery. Otherwise it is empty. */
+    public String getComparisonOperator() {
+        return switch (getText(hasClass("SUBQUERY") ? "comparison_type" : "type")) {
+            case "COMPARE_EQUAL" -> "=";
+            case "COMPARE_NOTEQUAL" -> "<>";
+            case "COMPARE_LESSTHAN" -> "<";
+            case "COMPARE_LESSTHANOREQUALTO" -> "<=";
+            case "COMPARE_GREATERTHAN" -> ">";
+            case "COMPARE_GREATERTHANOREQUALTO" -> ">=";
+            case "COMPARE_DISTINCT_FROM" -> "IS DISTINCT FROM";
+            case "COMPARE_NOT_DISTINCT_FROM" -> "IS NOT DISTINCT FROM";
+            default -> "";
+        };
+    }
+
     public boolean isQuery() {
         return json.has("cte_map");
     }
