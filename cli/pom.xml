@@ -61,6 +61,11 @@
       <artifactId>fastcsv</artifactId>
       <version>4.4.1</version>
     </dependency>
+    <dependency>
+      <groupId>org.dhatim</groupId>
+      <artifactId>fastexcel-reader</artifactId>
+      <version>0.20.2</version>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -18,10 +18,10 @@ final class ColumnMapping {
     private ColumnMapping() {}
 
     /** Returns, for each column of the table, the index of the file's column or {@link #ABSENT}. */
-    static List<Integer> mapColumns(SourceFile file, TableSchema schema, Consumer<String> noticeConsumer) {
+    static List<Integer> mapColumns(SourceFile file, TableSchema schema) {
         List<String> tableNames = schema.columns().stream().map(Column::name).toList();
         List<Integer> sources = new ArrayList<>(Collections.nCopies(tableNames.size(), ABSENT));
-        String timeColumn = file.options().timeColumn;
+        String timeColumn = file.layout().getTimeColumn();
         if (timeColumn != null) {
             int tableIndex = ColumnNames.findIndex(tableNames, timeColumn);
             if (tableIndex != ABSENT && tableIndex != schema.timeColumnIndex()) {
@@ -47,17 +47,14 @@ final class ColumnMapping {
                 .filter(index -> sources.get(index) == ABSENT)
                 .mapToObj(tableNames::get)
                 .toList();
-        reportDifferences(file, schema, absentNames, ignoredNames, noticeConsumer);
+        reportDifferences(file, schema, absentNames, ignoredNames);
         return sources;
     }
 
     /** A column that is absent while another is ignored is probably misnamed, so that is an error. */
     private static void reportDifferences(
-            SourceFile file,
-            TableSchema schema,
-            List<String> absentNames,
-            List<String> ignoredNames,
-            Consumer<String> noticeConsumer) {
+            SourceFile file, TableSchema schema, List<String> absentNames, List<String> ignoredNames) {
+        Consumer<String> noticeConsumer = file.noticeConsumer();
         Path path = file.input().getPath();
         if (absentNames.isEmpty()) {
             if (!ignoredNames.isEmpty()) {

@@ -13,11 +13,8 @@ final class CopyBuffer {
     private ByteBuffer buffer = ByteBuffer.allocate(1 << 19);
     private long nullCount;
 
-    void startRow(int fieldCount) {
+    void startRow(int fieldCount, long key) {
         reserveBytes(Short.BYTES).putShort((short) fieldCount);
-    }
-
-    void recordKey(long key) {
         keys.accept(key);
     }
 

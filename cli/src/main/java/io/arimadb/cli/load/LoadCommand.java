@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,13 +15,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code arimadb load}. */
-@Command(name = "load", description = "Loads CSV, gzipped CSV and Parquet files in one transaction.")
+@Command(name = "load", description = "Loads CSV, gzipped CSV, .xlsx and Parquet files in one transaction.")
 public final class LoadCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "The files to load.")
     List<Path> paths;
@@ -54,11 +56,10 @@ public final class LoadCommand implements Callable<Integer> {
         // After a failure, closing the connection aborts the transaction.
         try (Client client = connectionOptions.connect()) {
             Optional<TableSchema> existingSchema = client.findSchema(table);
-            List<SourceFile> files =
-                    openFiles(existingSchema.map(TableSchema::columns).orElse(List.of()));
+            List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst()));
             List<RowEncoder> encoders = files.parallelStream()
-                    .map(file -> new RowEncoder(file, schema, System.err::println))
+                    .map(file -> new RowEncoder(file, schema))
                     .toList();
 
             TableLoader loader = new TableLoader(client, table, schema);
@@ -67,6 +68,7 @@ public final class LoadCommand implements Callable<Integer> {
             if (existingSchema.isEmpty()) {
                 report.add(loader.createTable());
             } else if (replace) {
+                loader.checkHoldsOnlySeries(options.filters);
                 report.add("Deleted " + loader.deleteTimeRanges(encoders) + " rows.");
             }
             TableLoader.Totals totals = loader.copyRows(encoders);
@@ -92,15 +94,22 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Returns the files that have data rows; at least one. */
-    private List<SourceFile> openFiles(List<Column> tableColumns) {
-        List<String> defaultNames = tableColumns.stream().map(Column::name).toList();
+    private List<SourceFile> openFiles(@Nullable TableSchema existingSchema) {
+        // Files are encoded twice with --replace, but each notice is printed once.
+        Set<String> notices = ConcurrentHashMap.newKeySet();
+        Consumer<String> noticeConsumer = notice -> {
+            if (notices.add(notice)) {
+                System.err.println(notice);
+            }
+        };
         List<SourceFile> files = paths.parallelStream()
-                .map(path -> SourceFile.open(path, options, columnNames, defaultNames))
+                .map(path -> SourceFile.open(path, options, columnNames, existingSchema, noticeConsumer))
                 .toList();
         List<SourceFile> filesWithRows = new ArrayList<>();
         for (SourceFile file : files) {
-            if (file.input().getSample().isEmpty()) {
-                System.err.println(file.input().getPath() + " has no data rows");
+            if (file.sample().isEmpty()) {
+                System.err.println(file.input().getPath() + " has no data rows"
+                        + (options.filters.isEmpty() ? "" : " that match --where " + options.filters));
             } else {
                 filesWithRows.add(file);
             }

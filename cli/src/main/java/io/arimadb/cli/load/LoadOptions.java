@@ -1,27 +1,40 @@
 package io.arimadb.cli.load;
 
+import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
+
 import com.google.common.base.Ascii;
 import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.cli.load.file.CsvOptions;
+import io.arimadb.cli.load.file.FileOptions;
 import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How {@code load} interprets the cells of its files. */
 final class LoadOptions {
-    private static final int MINUTES_PER_DAY = 1440;
-
     @Option(
             names = "--time-column",
             paramLabel = "COLUMN",
             description = "Default: the table's, or for a new table the first timestamp, date or integer column.")
     @Nullable
     String timeColumn;
+
+    @Option(
+            names = "--date-columns",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "The parts of the time: YEAR,MONTH[,DAY[,HOUR[,MINUTE]]] or DATE,HOUR[,MINUTE].")
+    List<String> dateColumns = new ArrayList<>();
 
     @Option(
             names = "--time-of-day-column",
@@ -33,12 +46,31 @@ final class LoadOptions {
     @Option(
             names = "--period-column",
             paramLabel = "COLUMN",
-            description = "A column that numbers the periods of each date from 1. The period's start is stored.")
+            description = "A column that numbers the periods of each date. The period's start is stored.")
     @Nullable
     String periodColumn;
 
     @Option(names = "--period-minutes", paramLabel = "N", description = "The length of a period.")
     int periodMinutes;
+
+    @Option(
+            names = "--first-period",
+            paramLabel = "0|1",
+            description = "The number of a day's first period (default: 1).")
+    int firstPeriod = 1;
+
+    @Option(
+            names = "--unpivot",
+            paramLabel = "FIRST..LAST",
+            description = "The columns of a day's periods, such as h1..h24. Each of their cells becomes a row.")
+    @Nullable
+    String unpivotRange;
+
+    @Option(
+            names = "--where",
+            paramLabel = "COLUMN=VALUE",
+            description = "Loads only the rows with this text. Repeatable.")
+    Map<String, String> filters = new LinkedHashMap<>();
 
     @Option(
             names = "--time-zone",
@@ -55,6 +87,23 @@ final class LoadOptions {
     DateOrder dateOrder;
 
     @Option(
+            names = "--serial-dates",
+            description = "The time column holds a spreadsheet's serial numbers, such as 45322.5.")
+    boolean serialDates;
+
+    @Option(
+            names = "--unit",
+            paramLabel = "COLUMN=UNIT",
+            description = "Removes a unit from numbers such as 12 kWh. Repeatable.")
+    Map<String, String> units = new LinkedHashMap<>();
+
+    @Option(
+            names = "--column-type",
+            paramLabel = "COLUMN=TYPE",
+            description = "A type for a new table, such as text, bigint or 'double precision'. Repeatable.")
+    Map<String, String> columnTypes = new LinkedHashMap<>();
+
+    @Option(
             names = "--decimal-separator",
             paramLabel = "point|comma",
             description = "Default: detected, or refused if ambiguous.")
@@ -64,29 +113,68 @@ final class LoadOptions {
     @Option(
             names = "--null",
             paramLabel = "TEXT",
-            description = "A text that marks a missing value, besides an empty cell, NA, NULL and \\N. Repeatable.")
+            description =
+                    "A text that marks a missing value, besides an empty cell, NA, NaN, NULL and \\N. Repeatable.")
     List<String> nullMarkers = new ArrayList<>();
 
     @Mixin
-    CsvOptions csv = new CsvOptions();
+    FileOptions file = new FileOptions();
 
     void validate() {
-        if ((periodColumn == null) != (periodMinutes == 0)) {
-            throw new InvalidInputException("--period-column and a positive --period-minutes must be given together");
+        if ((getPeriodColumn() == null) != (periodMinutes == 0)) {
+            throw new InvalidInputException(
+                    "a positive --period-minutes must be given together with --period-column or --unpivot");
         }
+        if (firstPeriod != 0 && firstPeriod != 1) {
+            throw new InvalidInputException("--first-period must be 0 or 1, but is %d", firstPeriod);
+        }
+        if (dateColumns.size() == 1 || dateColumns.size() > RowLayout.DATE_PART_NAMES.size()) {
+            throw new InvalidInputException(
+                    "--date-columns takes YEAR,MONTH[,DAY[,HOUR[,MINUTE]]] or DATE,HOUR[,MINUTE], but is %s",
+                    dateColumns);
+        }
+        if (!dateColumns.isEmpty() && timeColumn != null) {
+            throw new InvalidInputException("--date-columns and --time-column cannot be combined");
+        }
+        columnTypes.values().forEach(LoadOptions::parseType);
         if (periodMinutes < 0 || (periodMinutes > 0 && MINUTES_PER_DAY % periodMinutes != 0)) {
             throw new InvalidInputException(
                     "--period-minutes must be a divisor of %d, but is %d", MINUTES_PER_DAY, periodMinutes);
         }
-        if (periodColumn != null && timeOfDayColumn != null) {
-            throw new InvalidInputException("--period-column and --time-of-day-column cannot be combined");
+        if (Stream.of(periodColumn, timeOfDayColumn, unpivotRange)
+                        .filter(Objects::nonNull)
+                        .count()
+                > 1) {
+            throw new InvalidInputException("--period-column, --time-of-day-column and --unpivot cannot be combined");
         }
+    }
+
+    static ColumnType parseType(String name) {
+        List<String> names =
+                Arrays.stream(ColumnType.values()).map(ColumnType::getSqlName).toList();
+        int index = names.indexOf(Ascii.toLowerCase(name));
+        if (index < 0) {
+            throw new InvalidInputException("the type in --column-type must be one of %s, but is \"%s\"", names, name);
+        }
+        return ColumnType.values()[index];
+    }
+
+    /** Formats an option for a message, quoted so that it can be pasted into a shell. */
+    static String formatOption(String name, String value) {
+        return name
+                + (value.startsWith("-") ? "=" : " ")
+                + (value.matches("[\\w.,=:/+-]+") ? value : "'" + value.replace("'", "'\\''") + "'");
+    }
+
+    @Nullable
+    String getPeriodColumn() {
+        return unpivotRange != null ? RowLayout.PERIOD_COLUMN : periodColumn;
     }
 
     /** Returns the column that completes the dates of the time column, if any. */
     @Nullable
     String getSecondTimeColumn() {
-        return periodColumn != null ? periodColumn : timeOfDayColumn;
+        return timeOfDayColumn != null ? timeOfDayColumn : getPeriodColumn();
     }
 
     /** Returns whether a cell of a column that does not hold text is NULL. */
@@ -95,6 +183,7 @@ final class LoadOptions {
                 || cell.equals("NA")
                 || cell.equals("\\N")
                 || Ascii.equalsIgnoreCase(cell, "NULL")
+                || Ascii.equalsIgnoreCase(cell, "NaN")
                 || nullMarkers.contains(cell);
     }
 }

@@ -6,8 +6,9 @@ import io.arimadb.common.Blocking;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -15,27 +16,33 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes many files, and the parts of each, on all cores with bounded memory. */
 final class ParallelEncoder {
-    /** Receives the encoded parts on the calling thread, in order within each file. */
+    /** Receives the encoded parts on the calling thread, in order within each file but for rows at clock changes. */
     interface Sink {
         void accept(InputFile file, CopyBuffer rows) throws SQLException;
     }
 
-    private record EncodedPart(InputFile file, long byteCount, CopyBuffer rows) {}
-
-    private static final Future<Optional<EncodedPart>> END_OF_FILE =
-            CompletableFuture.completedFuture(Optional.empty());
+    /** A part of the file that {@code assembler} belongs to; null after its last part. */
+    private record Result(
+            FileAssembler assembler,
+            long byteCount,
+            @Nullable EncodedPart part) {}
 
     private final int threadCount = Runtime.getRuntime().availableProcessors();
     private final ExecutorService readers = Executors.newFixedThreadPool(threadCount);
     private final ExecutorService parsers = Executors.newFixedThreadPool(threadCount);
-    private final BlockingQueue<Future<Optional<EncodedPart>>> queue = new ArrayBlockingQueue<>(2 * threadCount);
+    private final BlockingQueue<Future<Result>> queue = new ArrayBlockingQueue<>(2 * threadCount);
 
     private ParallelEncoder() {}
 
-    /** Shows a progress bar named {@code taskName}. Of several invalid rows in a file, reports the first. */
+    /**
+     * Shows a progress bar named {@code taskName}. Of several invalid rows in a file, reports the first.
+     *
+     * @throws io.arimadb.cli.client.InvalidInputException also after the last row, if {@link TimeColumnCheck} fails
+     */
     static void encodeFiles(String taskName, List<RowEncoder> encoders, Sink sink)
             throws IOException, SQLException, InterruptedException {
         long byteCount = 0;
@@ -47,14 +54,28 @@ final class ParallelEncoder {
                 .setUnit(" KiB", 1024)
                 .build()) {
             encoders.forEach(encoder -> pipeline.readers.execute(() -> pipeline.splitFile(encoder)));
+            Map<List<String>, KeySample> samplesByColumns = new HashMap<>();
             int remainingFileCount = encoders.size();
             while (remainingFileCount > 0) {
-                EncodedPart part = Blocking.await(pipeline.queue.take()).orElse(null);
-                if (part == null) {
+                Result result = Blocking.await(pipeline.queue.take());
+                FileAssembler assembler = result.assembler;
+                SourceFile file = assembler.getEncoder().getFile();
+                if (result.part == null) {
+                    sink.accept(file.input(), assembler.finishFile());
+                    samplesByColumns
+                            .computeIfAbsent(file.columnNames(), _ -> new KeySample())
+                            .addAll(assembler.getKeySample());
                     remainingFileCount--;
                 } else {
-                    sink.accept(part.file, part.rows);
-                    progress.stepBy(part.byteCount);
+                    assembler.addPart(result.part);
+                    sink.accept(file.input(), result.part.rows);
+                    progress.stepBy(result.byteCount);
+                }
+            }
+            for (RowEncoder encoder : encoders) {
+                KeySample sample = samplesByColumns.remove(encoder.getFile().columnNames());
+                if (sample != null) {
+                    TimeColumnCheck.checkTimeColumn(encoder, sample);
                 }
             }
         } finally {
@@ -64,18 +85,19 @@ final class ParallelEncoder {
     }
 
     private void splitFile(RowEncoder encoder) {
-        InputFile file = encoder.getInput();
+        FileAssembler assembler = new FileAssembler(encoder);
         try {
-            file.visitParts(part -> enqueueResult(parsers.submit(
-                    () -> Optional.of(new EncodedPart(file, part.getByteCount(), encoder.encodePart(part))))));
-            enqueueResult(END_OF_FILE);
+            encoder.getInput()
+                    .visitParts(part -> enqueueResult(parsers.submit(
+                            () -> new Result(assembler, part.getByteCount(), encoder.encodePart(part)))));
+            enqueueResult(CompletableFuture.completedFuture(new Result(assembler, 0, null)));
         } catch (RuntimeException | Error e) {
             enqueueResult(CompletableFuture.failedFuture(e));
         }
     }
 
     /** Returns false if the pipeline has been shut down. */
-    private boolean enqueueResult(Future<Optional<EncodedPart>> result) {
+    private boolean enqueueResult(Future<Result> result) {
         try {
             queue.put(result);
             return true;

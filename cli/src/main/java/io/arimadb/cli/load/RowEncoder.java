@@ -1,26 +1,28 @@
 package io.arimadb.cli.load;
 
+import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.cli.load.text.Quantities;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.sql.type.TextValues;
-import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.math.BigDecimal;
-import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,10 @@ final class RowEncoder {
     private final SourceFile file;
     private final DecimalSeparator decimalSeparator;
     private final List<Field> fields = new ArrayList<>();
-    private final int secondTimeColumn;
+    private final Field keyField;
+    private final int periodColumn;
+    /** Null if the times are integers. */
+    private final @Nullable KeyParser keyParser;
 
     /** A column of the table and the index of the file's column that fills it. */
     private record Field(
@@ -39,124 +44,192 @@ final class RowEncoder {
             boolean isKey,
             @Nullable TimeParser timeParser) {}
 
-    RowEncoder(SourceFile file, TableSchema schema, Consumer<String> noticeConsumer) {
+    RowEncoder(SourceFile file, TableSchema schema) {
         this.file = file;
-        List<Integer> sources = ColumnMapping.mapColumns(file, schema, noticeConsumer);
+        List<Integer> sources = ColumnMapping.mapColumns(file, schema);
         for (int index = 0; index < sources.size(); index++) {
             ColumnType type = schema.columns().get(index).type();
             int source = sources.get(index);
-            TimeParser timeParser = type.isTemporal() && source != ColumnMapping.ABSENT
-                    ? new TimeParser(type, file.detectDateOrder(source), file.options().timeZone)
+            boolean isKey = index == schema.timeColumnIndex();
+            TimeParser timeParser = type.isTemporal() && source != ColumnMapping.ABSENT && !isKey
+                    ? new TimeParser(
+                            type, FormatDetector.detectDateFormat(file, source, false), file.options().timeZone)
                     : null;
-            fields.add(
-                    new Field(type, ColumnTypes.toPgType(type), source, index == schema.timeColumnIndex(), timeParser));
+            fields.add(new Field(type, ColumnTypes.toPgType(type), source, isKey, timeParser));
         }
-        decimalSeparator = file.detectDecimalSeparator(fields.stream()
-                .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
-                .map(Field::source)
-                .toList());
+        keyField = fields.get(schema.timeColumnIndex());
         String secondName = file.options().getSecondTimeColumn();
-        secondTimeColumn = secondName == null ? ColumnMapping.ABSENT : file.getColumnIndex(secondName);
-        Column timeColumn = schema.getTimeColumn();
-        if (secondName != null && (!timeColumn.type().isTemporal() || timeColumn.type() == ColumnType.DATE)) {
+        if (secondName != null && (!keyField.type.isTemporal() || keyField.type == ColumnType.DATE)) {
             throw new InvalidInputException(
                     "the time column \"%s\" has type %s, which cannot store the times of day in \"%s\"",
-                    timeColumn.name(), timeColumn.type().getSqlName(), secondName);
+                    schema.getTimeColumn().name(), keyField.type.getSqlName(), secondName);
         }
+        keyParser = keyField.type.isTemporal() ? new KeyParser(file, keyField.source, keyField.type) : null;
+        String periodName = file.options().getPeriodColumn();
+        periodColumn = periodName == null ? ColumnMapping.ABSENT : file.getColumnIndex(periodName);
+        decimalSeparator = FormatDetector.detectDecimalSeparator(
+                file,
+                fields.stream()
+                        .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
+                        .map(Field::source)
+                        .toList());
+    }
+
+    SourceFile getFile() {
+        return file;
     }
 
     InputFile getInput() {
         return file.input();
     }
 
-    CopyBuffer encodePart(FilePart part) {
-        CopyBuffer buffer = new CopyBuffer();
-        part.readRows(row -> encodeRow(row, buffer));
-        return buffer;
+    int getTimeColumn() {
+        return keyField.source;
     }
 
-    private void encodeRow(Row row, CopyBuffer buffer) {
-        checkWidth(row);
-        buffer.startRow(fields.size());
+    ColumnType getTimeType() {
+        return keyField.type;
+    }
+
+    @Nullable
+    KeyParser getKeyParser() {
+        return keyParser;
+    }
+
+    EncodedPart encodePart(FilePart filePart) {
+        EncodedPart part = new EncodedPart();
+        KeyParser.Receiver receiver = new KeyParser.Receiver() {
+            @Override
+            public void acceptKey(Row row, long key) {
+                encodeRow(row, key, part);
+            }
+
+            @Override
+            public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
+                part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row)));
+            }
+        };
+        Consumer<Row> rowConsumer = row -> parseKey(row, receiver);
+        filePart.readRows(row -> {
+            long rowCount = part.rows.getKeys().getCount();
+            try {
+                checkWidth(row);
+                file.layout().convertRow(row, rowConsumer);
+            } catch (InvalidInputException e) {
+                // A row with a valid time is data, whatever its label.
+                part.footer.recordInvalidRow(
+                        row, e, rowCount == part.rows.getKeys().getCount() && row.isNote());
+                return;
+            }
+            part.footer.recordDataRow();
+        });
+        return part;
+    }
+
+    void encodeRow(Row row, long key, EncodedPart part) {
+        part.startRow(row, fields.size(), key);
         for (Field field : fields) {
             if (field.isKey) {
-                long key = parseKey(row, field);
-                buffer.recordKey(key);
-                buffer.writeLong(field.type, key);
-            } else {
-                try {
-                    encodeCell(field.source == ColumnMapping.ABSENT ? "" : row.getCell(field.source), field, buffer);
-                } catch (ArimadbException e) {
-                    throw file.createCellError(row, field.source, e.getMessage());
-                }
+                part.rows.writeLong(field.type, key);
+                continue;
+            }
+            String cell = field.source == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source);
+            try {
+                encodeCell(cell, field, part.rows);
+            } catch (ArimadbException e) {
+                throw file.createCellError(row, field.source, e.getMessage() + getAdvice(cell, field));
             }
         }
     }
 
     private void checkWidth(Row row) {
-        int columnCount = file.columnNames().size();
-        if (row.cells().size() < columnCount) {
-            int last = row.cells().size() - 1;
+        List<String> names = file.layout().getFileColumnNames();
+        int cellCount = row.cells().size();
+        if (cellCount < names.size()) {
             throw file.createCellError(
                     row,
-                    last,
-                    "the row ends here, without the column \""
-                            + file.columnNames().get(last + 1) + '"');
+                    names.get(cellCount - 1),
+                    row.cells().getLast(),
+                    "the row ends here, without the column \"" + names.get(cellCount) + '"');
         }
-        if (row.cells().size() > columnCount && row.getWidth() > columnCount) {
+        if (cellCount > names.size() && row.getWidth() > names.size()) {
             throw new InvalidInputException(
                     "%s, column %d, value %s: expected only the %d columns %s",
                     getInput().describeLocation(row),
                     row.getWidth(),
                     quoteForMessage(row.getCell(row.getWidth() - 1)),
-                    columnCount,
-                    file.columnNames());
+                    names.size(),
+                    names);
         }
+    }
+
+    private void parseKey(Row row, KeyParser.Receiver receiver) {
+        String cell = row.getCell(keyField.source);
+        if (cell.isEmpty()) {
+            throw file.createCellError(row, keyField.source, "the time is missing");
+        }
+        if (keyParser != null) {
+            keyParser.parseKey(row, receiver);
+            return;
+        }
+        long key;
+        try {
+            key = parseInteger(cell, keyField.pgType);
+        } catch (ArimadbException e) {
+            throw file.createCellError(row, keyField.source, e.getMessage());
+        }
+        receiver.acceptKey(row, key);
+    }
+
+    private boolean hasReading(Row row) {
+        List<Field> readings = fields.stream()
+                .filter(field ->
+                        field.type.isNumeric() && field.source != ColumnMapping.ABSENT && field.source != periodColumn)
+                .toList();
+        return readings.isEmpty()
+                || readings.stream().anyMatch(field -> !file.options().isMissing(row.getCell(field.source)));
     }
 
     private void encodeCell(String cell, Field field, CopyBuffer buffer) {
         if (field.type == ColumnType.TEXT ? cell.isEmpty() : file.options().isMissing(cell)) {
             buffer.writeNull();
-        } else if (field.type.isFloatingPoint()) {
-            byte[] bytes = decimalSeparator.normalizeNumber(cell).getBytes(UTF_8);
-            buffer.writeDouble(field.type, TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType));
-        } else if (field.type.isKeyType()) {
-            buffer.writeLong(field.type, parseLong(cell, field));
+        } else if (field.timeParser != null) {
+            buffer.writeLong(field.type, field.timeParser.parseValue(cell));
+        } else if (field.type.isNumeric()) {
+            String number = field.source == periodColumn
+                    ? Integer.toString(KeyParser.parsePeriod(cell).number())
+                    : cell;
+            encodeNumber(number, field, buffer);
         } else {
             buffer.writeBytes(field.pgType.encodeBinary(field.pgType.parseText(cell, ZoneOffset.UTC)));
         }
     }
 
-    private long parseKey(Row row, Field field) {
-        int column = field.source;
-        try {
-            String cell = row.getCell(column);
-            if (cell.isEmpty()) {
-                throw new InvalidInputException("the time is missing");
-            }
-            if (secondTimeColumn == ColumnMapping.ABSENT) {
-                return parseLong(cell, field);
-            }
-            TimeParser parser = requireNonNull(field.timeParser);
-            LocalDate date = parser.parseDate(cell);
-            column = secondTimeColumn;
-            return completeDate(parser, date, row.getCell(column));
-        } catch (ArimadbException e) {
-            throw file.createCellError(row, column, e.getMessage());
+    private void encodeNumber(String cell, Field field, CopyBuffer buffer) {
+        if (field.type.isFloatingPoint()) {
+            byte[] bytes = decimalSeparator.normalizeNumber(cell).getBytes(UTF_8);
+            buffer.writeDouble(field.type, TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType));
+        } else {
+            buffer.writeLong(field.type, parseInteger(cell, field.pgType));
         }
     }
 
-    private long completeDate(TimeParser parser, LocalDate date, String cell) {
-        if (cell.isEmpty() || !Character.isDigit(cell.charAt(0))) {
-            throw new InvalidInputException("expected a period number or a time of day");
+    /** Names the options that make an invalid {@code cell} loadable. --null is not one for a cell with a reading. */
+    private String getAdvice(String cell, Field field) {
+        String name = file.columnNames().get(field.source);
+        Optional<String> unit = Quantities.findUnit(cell).filter(_ -> field.type.isNumeric());
+        List<String> advice = new ArrayList<>();
+        if (unit.isPresent() && file.units().containsKey(field.source)) {
+            return "; its unit differs from " + file.units().get(field.source) + ", so convert the column to one unit";
+        } else if (unit.isPresent()) {
+            advice.add("to remove the unit, pass " + formatOption("--unit", name + "=" + unit.get()));
+        } else if (CharMatcher.inRange('1', '9').matchesNoneOf(cell) || cell.startsWith("#")) {
+            advice.add("if this marks a missing value, pass " + formatOption("--null", cell));
         }
-        return file.options().periodColumn == null
-                ? parser.parseValue(date + " " + cell)
-                : parser.getPeriodStart(date, parseInteger(cell, PgType.INT4), file.options().periodMinutes);
-    }
-
-    private long parseLong(String cell, Field field) {
-        return field.timeParser != null ? field.timeParser.parseValue(cell) : parseInteger(cell, field.pgType);
+        if (file.isNewTable() && !DecimalSeparator.isNumber(cell)) {
+            advice.add("to store the column as text, pass " + formatOption("--column-type", name + "=text"));
+        }
+        return advice.isEmpty() ? "" : "; " + String.join("; ", advice);
     }
 
     /** Accepts 12.0 and 1e+05, as pandas and R write integers. */
@@ -166,8 +239,7 @@ final class RowEncoder {
             try {
                 text = Long.toString(new BigDecimal(text).longValueExact());
             } catch (ArithmeticException | NumberFormatException e) {
-                throw new InvalidInputException(
-                        "expected an integer (export a spreadsheet's dates as text, not as serial numbers)");
+                throw new InvalidInputException("expected an integer");
             }
         }
         byte[] bytes = text.getBytes(UTF_8);

@@ -1,10 +1,13 @@
 package io.arimadb.cli.load;
 
-import com.google.common.base.CharMatcher;
+import static io.arimadb.cli.load.LoadOptions.formatOption;
+import static io.arimadb.cli.load.TypeInference.isMajority;
+
 import com.google.common.collect.Comparators;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.cli.load.text.DateSpellings;
+import io.arimadb.cli.load.text.DateFormat;
+import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -12,101 +15,173 @@ import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Chooses the schema of a new table. A column has the type of most of its sampled values, so that one invalid cell is
- * reported as an error and does not turn its column into text.
- */
+/** Chooses the schema of a new table: its time column, and through {@link TypeInference} the other columns' types. */
 final class SchemaInference {
     private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
-    /** Identifiers that a double would change: those with leading zeros or more than 15 digits. */
-    private static final Pattern IDENTIFIER = Pattern.compile("0\\d+|\\d{16,}");
+    private static final Pattern CALENDAR_NAME =
+            Pattern.compile(".*(date|datum|day|week|month).*", Pattern.CASE_INSENSITIVE);
 
-    private static final Pattern BOOLEAN = Pattern.compile("true|false", Pattern.CASE_INSENSITIVE);
+    private final SourceFile file;
+    private final List<List<String>> samples = new ArrayList<>();
+    private final List<ColumnType> types = new ArrayList<>();
+    private final Map<Integer, ColumnType> givenTypes = new HashMap<>();
 
-    private SchemaInference() {}
-
-    static TableSchema inferSchema(SourceFile file) {
-        List<String> names = file.columnNames();
-        List<List<String>> samples = IntStream.range(0, names.size())
-                .mapToObj(file::readSampleValues)
-                .toList();
-        List<ColumnType> types =
-                new ArrayList<>(samples.stream().map(SchemaInference::inferType).toList());
-        LoadOptions options = file.options();
-        int timeIndex = options.timeColumn != null
-                ? file.getColumnIndex(options.timeColumn)
-                : chooseTimeColumn(file, types, samples);
-        if (options.getSecondTimeColumn() != null) {
-            types.set(timeIndex, ColumnType.TIMESTAMP);
-        } else if (!types.get(timeIndex).isTemporal()) {
-            types.set(
-                    timeIndex,
-                    isMajority(samples.get(timeIndex), DecimalSeparator::isNumber)
-                            ? ColumnType.BIGINT
-                            : ColumnType.TIMESTAMP);
+    private SchemaInference(SourceFile file) {
+        this.file = file;
+        file.options()
+                .columnTypes
+                .forEach((name, type) -> givenTypes.put(file.getColumnIndex(name), LoadOptions.parseType(type)));
+        String periodColumn = file.options().getPeriodColumn();
+        if (periodColumn != null) {
+            givenTypes.putIfAbsent(file.getColumnIndex(periodColumn), ColumnType.INTEGER);
         }
-        if (options.periodColumn != null) {
-            types.set(file.getColumnIndex(options.periodColumn), ColumnType.INTEGER);
+        for (int column = 0; column < file.columnNames().size(); column++) {
+            samples.add(file.readSampleValues(column));
+            types.add(givenTypes.containsKey(column) ? givenTypes.get(column) : TypeInference.inferType(file, column));
         }
-        if (options.timeZone != null) {
-            Collections.replaceAll(types, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
-        }
-        return new TableSchema(
-                IntStream.range(0, names.size())
-                        .mapToObj(index -> new Column(names.get(index), types.get(index)))
-                        .toList(),
-                timeIndex);
     }
 
-    private static ColumnType inferType(List<String> values) {
-        if (isMajority(values, DecimalSeparator::isNumber)) {
-            boolean identifiers = values.stream().anyMatch(IDENTIFIER.asMatchPredicate())
-                    && values.stream().allMatch(CharMatcher.inRange('0', '9')::matchesAllOf);
-            return identifiers ? ColumnType.TEXT : ColumnType.DOUBLE_PRECISION;
+    static TableSchema inferSchema(SourceFile file) {
+        return new SchemaInference(file).createSchema();
+    }
+
+    private TableSchema createSchema() {
+        String timeColumn = file.layout().getTimeColumn();
+        int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
+        if (!givenTypes.containsKey(timeIndex)) {
+            types.set(timeIndex, inferTimeType(timeIndex));
         }
-        List<ColumnType> temporalTypes = values.stream()
-                .flatMap(value -> DateSpellings.findType(value).stream())
-                .toList();
-        if (2 * temporalTypes.size() >= values.size()) {
-            return Stream.of(ColumnType.TIMESTAMPTZ, ColumnType.TIMESTAMP)
-                    .filter(temporalTypes::contains)
-                    .findFirst()
-                    .orElse(ColumnType.DATE);
+        if (file.options().timeZone != null) {
+            Collections.replaceAll(types, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
         }
-        return isMajority(values, BOOLEAN.asMatchPredicate()) ? ColumnType.BOOLEAN : ColumnType.TEXT;
+        List<Column> columns = new ArrayList<>();
+        for (int column = 0; column < types.size(); column++) {
+            columns.add(new Column(file.columnNames().get(column), givenTypes.getOrDefault(column, types.get(column))));
+            if (types.get(column) == ColumnType.TEXT && !givenTypes.containsKey(column)) {
+                TypeInference.reportNumbersInText(file, column);
+            }
+        }
+        return new TableSchema(columns, timeIndex);
+    }
+
+    private ColumnType inferTimeType(int column) {
+        List<String> values = samples.get(column);
+        if (file.options().getSecondTimeColumn() != null) {
+            return ColumnType.TIMESTAMP;
+        }
+        if (types.get(column).isTemporal()) {
+            return types.get(column);
+        }
+        if (file.options().serialDates) {
+            return values.stream().allMatch(INTEGER.asMatchPredicate()) ? ColumnType.DATE : ColumnType.TIMESTAMP;
+        }
+        String name = file.columnNames().get(column);
+        String integerOption = formatOption("--column-type", name + "=bigint");
+        Optional<ColumnType> compactType = findCompactType(column);
+        if (compactType.isPresent()) {
+            file.printNotice(
+                    column,
+                    "reading %s as a %s; for integers, pass %s"
+                            .formatted(values.getFirst(), compactType.get().getSqlName(), integerOption));
+            return compactType.get();
+        }
+        if (!isMajority(values, DecimalSeparator::isNumber)) {
+            return ColumnType.TIMESTAMP;
+        }
+        String serialOptions = formatOption("--time-column", name) + " --serial-dates";
+        if (isSerial(column) && (hasCalendarName(column) || !isInteger(column))) {
+            throw file.createValueError(
+                    column,
+                    values.getFirst(),
+                    "the time column may hold a spreadsheet's serial numbers or integers; pass %s or %s"
+                            .formatted(serialOptions, integerOption));
+        }
+        if (isSerial(column)) {
+            file.printNotice(
+                    column, "storing integer times; for a spreadsheet's serial numbers, pass " + serialOptions);
+        } else if (hasCalendarName(column)) {
+            file.printNotice(
+                    column, "storing integer times, as they are not dates in a known format; see --column-type");
+        }
+        return ColumnType.BIGINT;
     }
 
     /** Readings can be integers too, so an integer column needs its name, its position or its order as evidence. */
-    private static int chooseTimeColumn(SourceFile file, List<ColumnType> types, List<List<String>> samples) {
-        IntPredicate isInteger =
-                index -> !samples.get(index).isEmpty() && isMajority(samples.get(index), INTEGER.asMatchPredicate());
-        return Stream.<IntPredicate>of(
-                        index -> types.get(index).isTemporal()
-                                && types.get(index) != ColumnType.DATE
+    private int chooseTimeColumn() {
+        return findColumn(
+                        column -> types.get(column).isTemporal()
+                                && types.get(column) != ColumnType.DATE
                                 && file.options().getSecondTimeColumn() == null,
-                        index -> types.get(index) == ColumnType.DATE,
-                        index -> ColumnNames.isTimeName(file.columnNames().get(index)),
-                        isInteger.and(index -> index == 0 || isIncreasing(samples.get(index))))
-                .flatMapToInt(rule -> IntStream.range(0, types.size()).filter(rule))
-                .findFirst()
+                        column -> types.get(column) == ColumnType.DATE,
+                        column -> types.get(column).isTemporal(),
+                        column -> ColumnNames.isTimeName(file.columnNames().get(column)) && !isClockTime(column),
+                        column -> (column == 0 || hasCalendarName(column))
+                                && (isSerial(column) || findCompactType(column).isPresent())
+                                && (hasCalendarName(column) || isInteger(column)),
+                        column -> column == 0 && isIncreasing(column))
+                .orElseGet(this::guessTimeColumn);
+    }
+
+    private int guessTimeColumn() {
+        int column = findColumn(index -> index == 0 && isInteger(index) && !isConstant(index), this::isIncreasing)
                 .orElseThrow(() -> new InvalidInputException(
-                        "%s: found no column of timestamps, dates or integer times among %s; name it with --time-column",
+                        "%s: found no column of timestamps, dates or integer times among %s; name it with --time-column, or the columns of its parts with --date-columns",
                         file.input().getPath(), file.columnNames()));
+        file.printNotice(
+                column, "using these integers as times; to choose other columns, pass --time-column or --date-columns");
+        return column;
     }
 
-    private static boolean isIncreasing(List<String> integers) {
-        return Comparators.isInStrictOrder(
-                integers, Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+    /** Returns the first column that satisfies the first of {@code rules} that any column satisfies. */
+    private Optional<Integer> findColumn(IntPredicate... rules) {
+        return Stream.of(rules)
+                .flatMap(rule -> IntStream.range(0, types.size()).filter(rule).boxed())
+                .findFirst();
     }
 
-    private static boolean isMajority(List<String> values, Predicate<String> condition) {
-        return 2 * values.stream().filter(condition).count() >= values.size();
+    /** Requires every value to be a date, since a counter such as 200001 can start with twelve. */
+    private Optional<ColumnType> findCompactType(int column) {
+        List<Optional<ColumnType>> compactTypes = samples.get(column).stream()
+                .filter(DecimalSeparator::isNumber)
+                .map(DateFormats::findCompactType)
+                .distinct()
+                .toList();
+        return compactTypes.size() == 1 ? compactTypes.getFirst() : Optional.empty();
+    }
+
+    private boolean hasCalendarName(int column) {
+        return CALENDAR_NAME.matcher(file.columnNames().get(column)).matches();
+    }
+
+    private boolean isSerial(int column) {
+        return !samples.get(column).isEmpty() && isMajority(samples.get(column), DateFormat::isRecentSerialDate);
+    }
+
+    private boolean isClockTime(int column) {
+        return !samples.get(column).isEmpty() && isMajority(samples.get(column), DateFormats::isClockTime);
+    }
+
+    private boolean isInteger(int column) {
+        return !samples.get(column).isEmpty() && isMajority(samples.get(column), INTEGER.asMatchPredicate());
+    }
+
+    private boolean isConstant(int column) {
+        return samples.get(column).stream().distinct().count() == 1;
+    }
+
+    private boolean isIncreasing(int column) {
+        return isInteger(column)
+                && Comparators.isInStrictOrder(
+                        samples.get(column),
+                        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
     }
 }

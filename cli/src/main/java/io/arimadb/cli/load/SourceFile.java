@@ -1,170 +1,190 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
-import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Ascii;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
-import io.arimadb.cli.load.text.DateOrder;
-import io.arimadb.cli.load.text.DateSpellings;
-import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.Quantities;
+import io.arimadb.cli.load.text.TimeRanges;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** An input file with a unique name for each column. Detects the conventions that its values follow. */
-record SourceFile(InputFile input, List<String> columnNames, LoadOptions options) {
-    /**
-     * Opens a file.
-     *
-     * @param givenNames replace the header's names, unless empty
-     * @param defaultNames name the columns of a file without a header, if their number fits
-     */
-    static SourceFile open(Path path, LoadOptions options, List<String> givenNames, List<String> defaultNames) {
+/**
+ * An input file, seen as the rows that its {@link RowLayout} yields.
+ *
+ * @param sample about the first {@link InputFile#SAMPLE_ROW_COUNT} of those rows, without a footer
+ * @param units the unit to remove from the cells of a column, by its index
+ * @param isNewTable whether the table's schema is inferred from the files
+ */
+record SourceFile(
+        InputFile input,
+        RowLayout layout,
+        List<Row> sample,
+        Map<Integer, String> units,
+        LoadOptions options,
+        boolean isNewTable,
+        Consumer<String> noticeConsumer) {
+    /** Opens a file. {@code givenNames} replace the header's names, unless empty. */
+    static SourceFile open(
+            Path path,
+            LoadOptions options,
+            List<String> givenNames,
+            @Nullable TableSchema existingSchema,
+            Consumer<String> noticeConsumer) {
         InputFile input;
         try {
-            input = InputFile.open(path, options.csv);
+            input = InputFile.open(path, options.file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        List<String> names = givenNames.isEmpty() ? input.getHeader() : givenNames;
-        if (names.isEmpty() && !input.getSample().isEmpty()) {
-            int width = input.getSample().getFirst().cells().size();
-            names = defaultNames.size() == width ? defaultNames : Collections.nCopies(width, "");
-        }
-        List<String> uniqueNames = new ArrayList<>();
-        for (String name : names) {
-            if (uniqueNames.contains(name)) {
-                throw new InvalidInputException(
-                        "%s has two columns named \"%s\"; rename them with --columns", path, name);
+        List<String> tableNames = existingSchema == null
+                ? List.of()
+                : existingSchema.columns().stream().map(Column::name).toList();
+        List<String> names = FileColumnNames.chooseNames(input, givenNames, tableNames, noticeConsumer);
+        List<String> dateColumns = options.dateColumns;
+        if (dateColumns.isEmpty() && options.timeColumn == null && !hasTimeColumn(input, names, existingSchema)) {
+            dateColumns = RowLayout.findDateColumns(names, input.getSample());
+            if (!dateColumns.isEmpty()) {
+                noticeConsumer.accept(
+                        "combining the columns %s into the time column; to choose others, pass --date-columns or --time-column"
+                                .formatted(dateColumns));
             }
-            uniqueNames.add(name.isEmpty() ? "column_" + (uniqueNames.size() + 1) : name);
         }
-        return new SourceFile(input, uniqueNames, options);
+        RowLayout layout = new RowLayout(path, names, dateColumns, options);
+        SourceFile file = new SourceFile(
+                input,
+                layout,
+                readSample(input, layout),
+                new HashMap<>(),
+                options,
+                existingSchema == null,
+                noticeConsumer);
+        options.units.forEach((name, unit) -> file.units.put(file.getColumnIndex(name), unit));
+        return file;
+    }
+
+    List<String> columnNames() {
+        return layout.getColumnNames();
     }
 
     int getColumnIndex(String name) {
-        return ColumnNames.getIndex(columnNames, name, input.getPath());
+        return ColumnNames.getIndex(columnNames(), FileColumnNames.truncateName(name), input.getPath());
+    }
+
+    /** Returns a cell without the unit that --unit names. */
+    String getValue(Row row, int column) {
+        String unit = units.isEmpty() ? null : units.get(column);
+        return unit == null ? row.getCell(column) : Quantities.removeUnit(row.getCell(column), unit);
     }
 
     /** Returns a column's first values that are not missing. Reads past the sample if that has none. */
     List<String> readSampleValues(int column) {
+        return readSampleValues(column, _ -> true);
+    }
+
+    /** Like {@link #readSampleValues(int)}, for the values that satisfy {@code condition}. */
+    List<String> readSampleValues(int column, Predicate<String> condition) {
         List<String> values = new ArrayList<>();
         scanColumn(column, values::isEmpty, value -> {
-            if (values.size() < InputFile.SAMPLE_ROW_COUNT) {
+            if (values.size() < InputFile.SAMPLE_ROW_COUNT && condition.test(value)) {
                 values.add(value);
             }
         });
         return values;
     }
 
-    /** Reads the file until only one order fits all dates of the column. */
-    DateOrder detectDateOrder(int column) {
-        if (options.dateOrder != null) {
-            return options.dateOrder;
-        }
-        Optional<String> example = readSampleValues(column).stream()
-                .filter(value -> !DateSpellings.findValidOrders(value).isEmpty())
-                .findFirst();
-        if (example.isEmpty()) {
-            return DateOrder.YMD;
-        }
-        Set<DateOrder> candidates = EnumSet.allOf(DateOrder.class);
-        scanColumn(column, () -> candidates.size() > 1, value -> {
-            Set<DateOrder> validOrders = DateSpellings.findValidOrders(value);
-            // An invalid date is reported when its row is encoded.
-            if (!Collections.disjoint(candidates, validOrders)) {
-                candidates.retainAll(validOrders);
+    /** Passes on the sample's values, and then the file's from its start for as long as {@code needsMore} holds. */
+    void scanColumn(int column, BooleanSupplier needsMore, Consumer<String> consumer) {
+        Consumer<Row> rowConsumer = row -> {
+            String value = getValue(row, column);
+            if (!options.isMissing(value)) {
+                consumer.accept(value);
             }
-        });
-        if (candidates.size() > 1) {
-            throw createAmbiguityError(
-                    column,
-                    example.get(),
-                    "the order of day and month is ambiguous; pass "
-                            + candidates.stream()
-                                    .map(order -> "--date-order " + Ascii.toLowerCase(order.name()))
-                                    .collect(joining(" or ")));
-        }
-        return candidates.iterator().next();
+        };
+        sample.forEach(rowConsumer);
+        scanRows(input, layout, needsMore, rowConsumer);
     }
 
-    /**
-     * Returns the separator that most sampled numbers require. If none requires one, as in 1.234, the dialect's
-     * conventional separator is assumed to be decimal, but the other character is never assumed to separate thousands.
-     */
-    DecimalSeparator detectDecimalSeparator(List<Integer> numericColumns) {
-        if (options.decimalSeparator != null) {
-            return options.decimalSeparator;
-        }
-        DecimalSeparator conventional = input.getConventionalSeparator();
-        DecimalSeparator opposite = conventional.getOpposite();
-        int conventionalCount = 0;
-        int oppositeCount = 0;
-        InvalidInputException ambiguity = null;
-        for (int column : numericColumns) {
-            for (String value : readSampleValues(column)) {
-                boolean fitsConventional = conventional.accepts(value);
-                boolean fitsOpposite = opposite.accepts(value);
-                conventionalCount += fitsConventional && !fitsOpposite ? 1 : 0;
-                oppositeCount += fitsOpposite && !fitsConventional ? 1 : 0;
-                if (ambiguity == null && fitsOpposite && value.indexOf(opposite.getCharacter()) >= 0) {
-                    ambiguity = createAmbiguityError(
-                            column,
-                            value,
-                            "the separator may mark decimals or thousands; pass --decimal-separator point or --decimal-separator comma");
-                }
-            }
-        }
-        if (ambiguity != null && conventionalCount + oppositeCount == 0) {
-            throw ambiguity;
-        }
-        return oppositeCount > conventionalCount ? opposite : conventional;
+    void printNotice(int column, String text) {
+        noticeConsumer.accept(
+                "%s, column \"%s\": %s".formatted(input.getPath(), columnNames().get(column), text));
     }
 
     InvalidInputException createCellError(Row row, int column, String problem) {
-        String hint = row.equals(input.getSample().getFirst()) && !row.hasValues()
-                ? ". If this line holds units, skip it with --data-line " + (row.number() + 1)
-                : "";
-        return createError(input.describeLocation(row), column, row.getCell(column), problem + hint);
+        return createCellError(row, columnNames().get(column), row.getCell(column), problem);
     }
 
-    private InvalidInputException createAmbiguityError(int column, String value, String problem) {
-        String location = input.getSample().stream()
-                .filter(row -> row.getCell(column).equals(value))
+    InvalidInputException createCellError(Row row, String columnName, String value, String problem) {
+        Row firstRow = input.getSample().getFirst();
+        String hint = row.number() == firstRow.number() && !firstRow.hasValues()
+                ? ". If this line holds units, skip it with --data-line " + (row.number() + 1)
+                : "";
+        return createError(input.describeLocation(row), columnName, value, problem + hint);
+    }
+
+    /** Creates an error about the first cell of {@code column} that holds {@code value}. */
+    InvalidInputException createValueError(int column, String value, String problem) {
+        String location = sample.stream()
+                .filter(row -> getValue(row, column).equals(value))
                 .findFirst()
                 .map(input::describeLocation)
                 .orElse(input.getPath().toString());
-        return createError(location, column, value, problem);
+        return createError(location, columnNames().get(column), value, problem);
     }
 
-    private InvalidInputException createError(String location, int column, String value, String problem) {
+    private static InvalidInputException createError(String location, String columnName, String value, String problem) {
         return new InvalidInputException(
-                "%s, column \"%s\", value %s: %s", location, columnNames.get(column), quoteForMessage(value), problem);
+                "%s, column \"%s\", value %s: %s", location, columnName, quoteForMessage(value), problem);
     }
 
-    /** Passes on the sample's values, and then the file's from its start for as long as {@code needsMore} holds. */
-    private void scanColumn(int column, BooleanSupplier needsMore, Consumer<String> consumer) {
-        Consumer<Row> rowConsumer = row -> {
-            if (!options.isMissing(row.getCell(column))) {
-                consumer.accept(row.getCell(column));
+    private static boolean hasTimeColumn(InputFile input, List<String> names, @Nullable TableSchema existingSchema) {
+        if (existingSchema != null) {
+            return ColumnNames.findIndex(names, existingSchema.getTimeColumn().name()) >= 0;
+        }
+        return input.getSample().stream()
+                .filter(Row::hasValues)
+                .limit(1)
+                .flatMap(row -> row.cells().stream())
+                .anyMatch(cell -> DateFormats.findType(TimeRanges.removeSeparatedEnd(cell))
+                                .isPresent()
+                        || (cell.length() >= "20240131".length()
+                                && DateFormats.findCompactType(cell).isPresent()));
+    }
+
+    private static List<Row> readSample(InputFile input, RowLayout layout) {
+        List<Row> rows = new ArrayList<>(input.getSample());
+        int minRowCount = Math.max(1, rows.size() - Footer.MAX_ROW_COUNT);
+        while (rows.size() > minRowCount && rows.getLast().isNote()) {
+            rows.removeLast();
+        }
+        List<Row> sample = new ArrayList<>();
+        rows.forEach(row -> layout.convertRow(row, sample::add));
+        scanRows(input, layout, sample::isEmpty, row -> {
+            if (sample.size() < InputFile.SAMPLE_ROW_COUNT) {
+                sample.add(row);
             }
-        };
-        input.getSample().forEach(rowConsumer);
+        });
+        return sample;
+    }
+
+    private static void scanRows(InputFile input, RowLayout layout, BooleanSupplier needsMore, Consumer<Row> consumer) {
         if (needsMore.getAsBoolean()) {
             input.visitParts(part -> {
-                part.readRows(rowConsumer);
+                part.readRows(row -> layout.convertRow(row, consumer));
                 return needsMore.getAsBoolean();
             });
         }

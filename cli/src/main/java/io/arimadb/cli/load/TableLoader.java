@@ -5,6 +5,8 @@ import static io.arimadb.sql.token.SqlQuoting.quoteString;
 import static java.util.stream.Collectors.joining;
 
 import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
@@ -42,6 +44,26 @@ record TableLoader(Client client, String table, TableSchema schema) {
                         quoteString(schema.getTimeColumn().name()));
         client.executeUpdate(sql);
         return sql;
+    }
+
+    /** Refuses to replace time ranges that other series share: {@code --where} would load only one of them again. */
+    void checkHoldsOnlySeries(Map<String, String> filters) throws SQLException {
+        List<String> names = schema.columns().stream().map(Column::name).toList();
+        for (Map.Entry<String, String> filter : filters.entrySet()) {
+            int index = ColumnNames.findIndex(names, filter.getKey());
+            if (index >= 0 && hasOtherValue(names.get(index), filter.getValue())) {
+                throw new InvalidInputException(
+                        "--replace would also delete the rows of %s whose \"%s\" is not \"%s\"; omit --where, or load into another table",
+                        table, names.get(index), filter.getValue());
+            }
+        }
+    }
+
+    private boolean hasOtherValue(String column, String value) throws SQLException {
+        return !client.executeQuery("SELECT 1 FROM %s WHERE %s <> %s LIMIT 1"
+                        .formatted(quoteIdentifier(table), quoteIdentifier(column), quoteString(value)))
+                .rows()
+                .isEmpty();
     }
 
     /** Deletes the rows from each file's first time to its last, and returns their number. */

@@ -2,18 +2,18 @@ package io.arimadb.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.cli.load.text.DateOrder;
-import io.arimadb.cli.load.text.DateSpellings;
+import io.arimadb.cli.load.text.DateFormat;
+import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.sql.type.DateTimeParser;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.ColumnType;
-import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,57 +22,84 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the zone of text without an offset; null means UTC for a timestamptz column
  */
 record TimeParser(
-        ColumnType type, DateOrder dateOrder, @Nullable ZoneId timeZone) {
-    /** Refuses to drop an offset or a time of day, as PostgreSQL would: that creates duplicates and gaps. */
+        ColumnType type, DateFormat format, @Nullable ZoneId timeZone) {
+    private static final CharMatcher ZONE_PADDING = CharMatcher.anyOf("() ");
+
+    /**
+     * A time as a cell states it.
+     *
+     * @param micros since 1970 UTC if {@code isInstant}, and otherwise on the local clock
+     * @param isRepeat whether a suffix marks the second occurrence of a local time
+     */
+    record ParsedTime(long micros, boolean isInstant, boolean isRepeat) {}
+
+    /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
     long parseValue(String text) {
-        byte[] bytes = DateSpellings.toIsoText(text, dateOrder).getBytes(UTF_8);
-        long instantMicros = DateTimeParser.parseTimestampWithZone(bytes, 0, bytes.length, getZone());
-        if (type == ColumnType.TIMESTAMPTZ) {
-            return instantMicros;
+        return toStoredValue(parseIsoText(format.toIsoText(text)));
+    }
+
+    /** Refuses to drop an offset, as PostgreSQL would: that creates duplicates and gaps. */
+    ParsedTime parseIsoText(String text) {
+        int zoneIndex = DateFormats.findZoneIndex(text);
+        if (zoneIndex == text.length()) {
+            return new ParsedTime(parseLocalMicros(text), false, false);
         }
-        long localMicros = DateTimeParser.parseTimestamp(bytes, 0, bytes.length);
-        long expectedMicros = timeZone == null
-                ? localMicros
-                : DateTimes.toEpochMicros(DateTimes.toInstant(DateTimes.toLocalDateTime(localMicros), timeZone));
-        if (instantMicros != expectedMicros) {
-            if (timeZone == null) {
-                throw new InvalidInputException(
-                        "a column of type %s cannot store an offset; use timestamptz, or convert to local times with --time-zone",
-                        type.getSqlName());
-            }
-            localMicros =
-                    DateTimes.toEpochMicros(LocalDateTime.ofInstant(DateTimes.toInstant(instantMicros), timeZone));
+        String zone = ZONE_PADDING.trimFrom(text.substring(zoneIndex));
+        if (DateFormats.isRepeatMarker(zone)) {
+            return new ParsedTime(parseLocalMicros(text.substring(0, zoneIndex)), false, true);
         }
-        return type == ColumnType.DATE ? toEpochDay(localMicros) : localMicros;
+        byte[] bytes = (text.charAt(zoneIndex) == '(' ? text.substring(0, zoneIndex) + zone : text).getBytes(UTF_8);
+        long micros = DateTimeParser.parseTimestampWithZone(bytes, 0, bytes.length, ZoneOffset.UTC);
+        if (type != ColumnType.TIMESTAMPTZ
+                && timeZone == null
+                && micros != parseLocalMicros(text.substring(0, zoneIndex))) {
+            throw new InvalidInputException(
+                    "a column of type %s cannot store an offset; use timestamptz, or convert to local times with --time-zone",
+                    type.getSqlName());
+        }
+        return new ParsedTime(micros, true, false);
+    }
+
+    long toStoredValue(ParsedTime time) {
+        if (time.isRepeat && !isZoned()) {
+            throw new InvalidInputException(
+                    "the suffix marks the hour that repeats when clocks go back; pass the file's zone with --time-zone, and use a timestamptz column");
+        }
+        long micros = time.micros;
+        if (timeZone != null && type == ColumnType.TIMESTAMPTZ && !time.isInstant) {
+            micros = DateTimes.toEpochMicros(DateTimes.toInstant(DateTimes.toLocalDateTime(micros), timeZone));
+        } else if (timeZone != null && type != ColumnType.TIMESTAMPTZ && time.isInstant) {
+            micros = DateTimes.toEpochMicros(LocalDateTime.ofInstant(DateTimes.toInstant(micros), timeZone));
+        }
+        return type == ColumnType.DATE ? toEpochDay(micros) : micros;
+    }
+
+    long toStoredValue(Instant instant) {
+        return toStoredValue(new ParsedTime(DateTimes.toEpochMicros(instant), true, false));
     }
 
     LocalDate parseDate(String text) {
-        byte[] bytes = DateSpellings.toIsoText(text, dateOrder).getBytes(UTF_8);
-        return LocalDate.ofEpochDay(toEpochDay(DateTimeParser.parseTimestamp(bytes, 0, bytes.length)));
+        return LocalDate.ofEpochDay(toEpochDay(parseLocalMicros(format.toIsoText(text))));
     }
 
-    /** Periods count elapsed time from local midnight, so a day with a clock change has fewer or more of them. */
-    long getPeriodStart(LocalDate date, long period, int periodMinutes) {
-        ZonedDateTime midnight = date.atStartOfDay(getZone());
-        long periodCount = Math.ceilDiv(
-                Duration.between(midnight, date.plusDays(1).atStartOfDay(getZone()))
-                        .toMinutes(),
-                periodMinutes);
-        if (period < 1 || period > periodCount) {
-            throw new InvalidInputException(
-                    "%s has the periods 1 to %d %s",
-                    date,
-                    periodCount,
-                    timeZone == null ? "(for days with a clock change, pass --time-zone)" : "in " + timeZone);
-        }
-        ZonedDateTime start = midnight.plusMinutes((period - 1) * periodMinutes);
-        return type == ColumnType.TIMESTAMPTZ
-                ? DateTimes.toEpochMicros(start.toInstant())
-                : DateTimes.toEpochMicros(start.toLocalDateTime());
+    boolean isStartOfDay(String text) {
+        String isoText = format.toIsoText(text);
+        return parseLocalMicros(isoText.substring(0, DateFormats.findZoneIndex(isoText))) % DateTimes.MICROS_PER_DAY
+                == 0;
     }
 
-    private ZoneId getZone() {
+    /** Returns whether local times are converted to instants by the rules of --time-zone. */
+    boolean isZoned() {
+        return type == ColumnType.TIMESTAMPTZ && timeZone != null;
+    }
+
+    ZoneId getZone() {
         return timeZone == null ? ZoneOffset.UTC : timeZone;
+    }
+
+    private static long parseLocalMicros(String isoText) {
+        byte[] bytes = isoText.getBytes(UTF_8);
+        return DateTimeParser.parseTimestamp(bytes, 0, bytes.length);
     }
 
     private static long toEpochDay(long localMicros) {

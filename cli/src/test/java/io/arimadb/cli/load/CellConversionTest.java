@@ -45,7 +45,7 @@ class CellConversionTest {
                 "Wednesday, January 31st, 2024 1:30pm",
                 "2024-01-31 13:30:00,000"
             })
-    void readsDateSpelling(String text) throws Exception {
+    void readsDateFormat(String text) throws Exception {
         assertThat(loadRows("time,v\n\"" + text + "\",1\n")).containsExactly("2024-01-31 13:30:00|1");
     }
 
@@ -138,7 +138,7 @@ class CellConversionTest {
     @Test
     void distinguishesMissingValuesFromText() throws Exception {
         assertThat(loadRows("ts,v,region\n1,,NA\n2,NA,\n3,n/a,EU\n4,NaN,EU\n", "--null=n/a"))
-                .containsExactly("1|NULL|NA", "2|NULL|NULL", "3|NULL|EU", "4|NaN|EU");
+                .containsExactly("1|NULL|NA", "2|NULL|NULL", "3|NULL|EU", "4|NULL|EU");
     }
 
     @Test

@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The schema and the rows that {@code load} would send for one file. Values are formatted as PostgreSQL does. */
 record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
@@ -20,11 +22,13 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         LoadOptions options = new LoadOptions();
         Main.createCommandLine(options).parseArgs(arguments);
         options.validate();
-        SourceFile file = SourceFile.open(path, options, List.of(), List.of());
+        Set<String> notices = new LinkedHashSet<>();
+        SourceFile file = SourceFile.open(path, options, List.of(), existingSchema, notices::add);
         TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
-        RowEncoder encoder = new RowEncoder(file, schema, result.notices::add);
+        RowEncoder encoder = new RowEncoder(file, schema);
         ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.decodeRows(rows.getBytes()));
+        result.notices.addAll(notices);
         return result;
     }
 

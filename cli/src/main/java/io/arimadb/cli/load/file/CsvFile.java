@@ -16,10 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** A CSV file, optionally compressed with gzip. Blank rows and the spaces around cells are dropped. */
 final class CsvFile implements InputFile {
@@ -32,11 +30,10 @@ final class CsvFile implements InputFile {
     private final Charset encoding;
     private final char delimiter;
     private final CsvReader.CsvReaderBuilder dialect;
-    private final List<String> header;
+    private final Header header;
     private final List<Row> sample;
-    private final long firstDataLine;
 
-    CsvFile(Path path, boolean compressed, CsvOptions options) throws IOException {
+    CsvFile(Path path, boolean compressed, FileOptions options) throws IOException {
         this.path = path;
         this.compressed = compressed;
         encoding = options.encoding;
@@ -45,10 +42,9 @@ final class CsvFile implements InputFile {
         // Trimming selects a slower parser, so it is enabled only where it is needed.
         dialect = CsvPart.createDialect(delimiter).trimWhitespacesAroundQuotes(prefix.contains(delimiter + " \""));
         List<Row> rows = readFirstRows();
-        Optional<Row> headerRow = findHeader(rows, options.headerLine);
-        header = headerRow.map(row -> row.cells().subList(0, row.getWidth())).orElse(List.of());
-        firstDataLine = Math.max(options.dataLine, headerRow.map(Row::number).orElse(0L) + 1);
-        sample = rows.stream().filter(this::isDataRow).toList();
+        checkIsNotMeterData(rows.getFirst());
+        header = Header.find(path, rows, options);
+        sample = rows.stream().filter(header::isDataRow).toList();
     }
 
     @Override
@@ -58,7 +54,7 @@ final class CsvFile implements InputFile {
 
     @Override
     public List<String> getHeader() {
-        return header;
+        return header.names();
     }
 
     @Override
@@ -78,7 +74,7 @@ final class CsvFile implements InputFile {
 
     @Override
     public void visitParts(Predicate<FilePart> visitor) {
-        visitParts(this::isDataRow, visitor);
+        visitParts(header::isDataRow, visitor);
     }
 
     private void visitParts(Predicate<Row> filter, Predicate<FilePart> visitor) {
@@ -96,12 +92,13 @@ final class CsvFile implements InputFile {
         }
     }
 
-    /** A header recurs where files were concatenated. */
-    private boolean isDataRow(Row row) {
-        return row.number() >= firstDataLine
-                && (header.isEmpty()
-                        || !row.getCell(0).equals(header.getFirst())
-                        || !row.cells().equals(header));
+    /** The Australian meter data formats are CSV with different columns for each record type. */
+    private void checkIsNotMeterData(Row firstRow) {
+        if (firstRow.getCell(0).equals("100") && firstRow.getCell(1).matches("NEM1[23]")) {
+            throw new InvalidInputException(
+                    "%s is in the %s meter data format, which cannot be loaded; convert it to CSV with a time and a value in each row",
+                    path, firstRow.getCell(1));
+        }
     }
 
     private List<Row> readFirstRows() {
@@ -114,18 +111,6 @@ final class CsvFile implements InputFile {
             throw new InvalidInputException("%s is empty", path);
         }
         return rows;
-    }
-
-    private Optional<Row> findHeader(List<Row> rows, @Nullable Integer headerLine) {
-        if (headerLine == null) {
-            return HeaderDetector.findHeader(path, rows);
-        }
-        Optional<Row> headerRow =
-                rows.stream().filter(row -> row.number() == headerLine).findFirst();
-        if (headerRow.isEmpty() && headerLine != 0) {
-            throw new InvalidInputException("%s has no column names on --header-line %d", path, headerLine);
-        }
-        return headerRow;
     }
 
     private String readPrefix() {

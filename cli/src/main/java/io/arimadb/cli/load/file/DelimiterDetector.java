@@ -15,6 +15,9 @@ final class DelimiterDetector {
     private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"?");
     private static final Pattern COMMA_IN_NUMBER =
             Pattern.compile("(?<=^|[;\t|])( *-?[\\d.\\h&&[^\t]]+),(?=[\\d.eE+-]+ *([;\t|]|$))");
+    private static final Pattern COMMA_IN_DATE =
+            Pattern.compile("(?<=\\p{L}{3}\\.? \\d{1,2}(st|nd|rd|th)?),(?= \\d{4})|(?<=\\d{2}),(?= \\d{1,2}:\\d{2})"
+                    + "|(?<=day|Mon|Tue|Wed|Thu|Fri|Sat|Sun),(?= )");
 
     private DelimiterDetector() {}
 
@@ -29,10 +32,8 @@ final class DelimiterDetector {
         String sample = lines.stream()
                 // Titles, whose punctuation misleads the detection, are in the first half.
                 .skip(lines.size() / 2)
-                // DuckDB takes a decimal comma for the delimiter when that gives as many columns.
-                .map(line -> OTHER_DELIMITERS.matchesAnyOf(line.strip())
-                        ? COMMA_IN_NUMBER.matcher(line).replaceAll("$1")
-                        : line.strip())
+                // DuckDB takes a comma in a number or a date for the delimiter when that gives as many columns.
+                .map(line -> OTHER_DELIMITERS.matchesAnyOf(line.strip()) ? removeCommasInValues(line) : line.strip())
                 .collect(joining("\n", "", "\n"));
         if (OTHER_DELIMITERS.matchesNoneOf(sample)) {
             return ',';
@@ -50,5 +51,11 @@ final class DelimiterDetector {
         } finally {
             Files.delete(sampleFile);
         }
+    }
+
+    private static String removeCommasInValues(String line) {
+        return COMMA_IN_NUMBER
+                .matcher(COMMA_IN_DATE.matcher(line).replaceAll(""))
+                .replaceAll("$1");
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.cli.load.file;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.text.PeriodColumns;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +28,8 @@ final class HeaderDetector {
                 .toArray();
         List<Row> candidates = rows.stream()
                 .takeWhile(row -> !isDataRow(row, valueColumns))
-                .filter(row -> countNames(row) >= Math.min(2, width) && !row.hasValues())
+                .filter(row -> countNames(row) >= Math.min(2, width)
+                        && (!row.hasValues() || PeriodColumns.find(row.cells()).isPresent()))
                 .toList();
         long maxNameCount = Math.min(
                 width,

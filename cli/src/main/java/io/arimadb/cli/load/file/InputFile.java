@@ -15,7 +15,7 @@ public interface InputFile {
     int SAMPLE_ROW_COUNT = 1000;
 
     /** Opens a file by its content, whatever its extension. */
-    static InputFile open(Path path, CsvOptions options) throws IOException {
+    static InputFile open(Path path, FileOptions options) throws IOException {
         if (Files.exists(path) && !Files.isRegularFile(path)) {
             throw new InvalidInputException("%s is not a regular file; to load from a pipe, use psql's \\copy", path);
         }
@@ -25,9 +25,16 @@ public interface InputFile {
         }
         return switch (magic) {
             case "PAR1" -> new ParquetFile(path);
-            case "PK\3\4" ->
+            case "PK\3\4" -> new WorkbookFile(path, options);
+            case "\320\317\21\340" ->
                 throw new InvalidInputException(
-                        "%s is a ZIP archive or a spreadsheet; extract it or save it as CSV", path);
+                        "%s is an Excel 97-2003 workbook (.xls) or a password-protected one; save it as .xlsx without a password, or as CSV",
+                        path);
+            case "%PDF" -> throw new InvalidInputException("%s is a PDF document; export its table as CSV", path);
+            case "BZh9", "\3757zX", "(\265/\375", "7z\274\257" ->
+                throw new InvalidInputException(
+                        "%s is compressed with bzip2, xz, zstd or 7-Zip; decompress it, or compress it with gzip",
+                        path);
             default -> new CsvFile(path, magic.startsWith("\37\213"), options);
         };
     }

@@ -56,7 +56,7 @@ public enum DecimalSeparator {
             throw new InvalidInputException(
                     "expected a number with the decimal separator '%s' (see --decimal-separator)", character);
         }
-        throw new InvalidInputException("expected a number (if this text marks a missing value, pass it with --null)");
+        throw new InvalidInputException("expected a number");
     }
 
     private boolean hasOnlyPlainCharacters(String text) {

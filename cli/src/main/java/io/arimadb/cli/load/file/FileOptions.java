@@ -6,8 +6,8 @@ import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Overrides for what is otherwise detected in a CSV file. */
-public final class CsvOptions {
+/** Overrides for what is otherwise detected in a CSV file or a workbook. */
+public final class FileOptions {
     @Option(
             names = "--delimiter",
             paramLabel = "CHARACTER",
@@ -30,4 +30,8 @@ public final class CsvOptions {
             paramLabel = "N",
             description = "The first line with data (default: the line after the header).")
     int dataLine = 1;
+
+    @Option(names = "--sheet", paramLabel = "NAME", description = "The worksheet to load (default: the only one).")
+    @Nullable
+    String sheet;
 }

@@ -13,7 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 
-class SpellingFuzzTest {
+class FormatFuzzTest {
     @Provide
     Arbitrary<String> generateCells() {
         return Arbitraries.of(
@@ -46,7 +46,7 @@ class SpellingFuzzTest {
     void anyCellIsRewrittenOrRefusedWithMessage(
             @ForAll("generateCells") String cell, @ForAll DateOrder order, @ForAll DecimalSeparator separator) {
         for (UnaryOperator<String> rewriter : List.<UnaryOperator<String>>of(
-                text -> DateSpellings.toIsoText(text, order), separator::normalizeNumber)) {
+                text -> DateFormats.toIsoText(text, order), separator::normalizeNumber)) {
             try {
                 assertThat(rewriter.apply(cell)).isNotEmpty();
             } catch (InvalidInputException e) {

@@ -1,5 +1,7 @@
 package io.arimadb.cli.load.text;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.arimadb.cli.client.InvalidInputException;
@@ -15,8 +17,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Rewrites common spellings of dates and times as ISO 8601, for the parser that the server uses. */
-public final class DateSpellings {
+/** Rewrites common formats of dates and times as ISO 8601, for the parser that the server uses. */
+public final class DateFormats {
+    private static final int MIN_DATE_LENGTH = 8;
     private static final List<String> MONTHS =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
     private static final Pattern DATE_TIME =
@@ -28,22 +31,69 @@ public final class DateSpellings {
                 ((?<dayAfter>\\d{1,2}) (st|nd|rd|th)? [-/,\\h]+)? (?<year>\\d{4}|\\d{2})
             )
             (   [T,:\\h]+ (?<hour>\\d{1,2}) (?<minutes>:\\d{2}(:\\d{2}([.,]\\d+)?)?) \\h* (?<meridiem>[ap]m\\b)?
-                \\h* (?<zone>[-+a-z].*)?
+                \\h* (?<zone>[-+(*a-z].*)?
             )?
             """.formatted(String.join("|", MONTHS)), Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
 
-    private DateSpellings() {}
+    private static final Pattern COMPACT_DATE_TIME =
+            Pattern.compile("((?:19|20)\\d{2})(0[1-9]|1[0-2])(?:([0-3]\\d)(?:T?([0-2]\\d)([0-5]\\d)?([0-5]\\d)?)?)?");
+    private static final Pattern YEAR_AND_MONTH = Pattern.compile("(?<year>(19|20)\\d{2})[-/Mm](?<period>\\d{1,2})");
+    private static final Pattern MONTH_AND_YEAR = Pattern.compile("(?<period>\\d{1,2})[-/](?<year>(19|20)\\d{2})");
+    private static final Pattern YEAR_AND_QUARTER = Pattern.compile("(?<year>\\d{4})[-/ ]?[Qq](?<period>[1-4])");
+    private static final Pattern QUARTER_AND_YEAR = Pattern.compile("[Qq](?<period>[1-4])[-/ ](?<year>\\d{4})");
+    private static final Pattern CLOCK_TIME = Pattern.compile("\\d{1,2}:\\d{2}.*");
+
+    private DateFormats() {}
 
     /** Returns DATE, TIMESTAMP or TIMESTAMPTZ if {@code text} has the form of one. */
     public static Optional<ColumnType> findType(String text) {
         Matcher matcher = DATE_TIME.matcher(text);
         if (!matcher.matches()) {
-            return Optional.empty();
+            return findStartOfMonth(text).map(_ -> ColumnType.DATE);
         }
         if (matcher.group("hour") == null) {
             return Optional.of(ColumnType.DATE);
         }
-        return Optional.of(matcher.group("zone") == null ? ColumnType.TIMESTAMP : ColumnType.TIMESTAMPTZ);
+        String zone = matcher.group("zone");
+        return Optional.of(zone == null || isRepeatMarker(zone) ? ColumnType.TIMESTAMP : ColumnType.TIMESTAMPTZ);
+    }
+
+    /** Returns DATE or TIMESTAMP if {@code text} has no separators, as in 202401, 20240131 or 202401311330. */
+    public static Optional<ColumnType> findCompactType(String text) {
+        Matcher matcher = COMPACT_DATE_TIME.matcher(text);
+        return matcher.matches()
+                ? Optional.of(matcher.group(4) == null ? ColumnType.DATE : ColumnType.TIMESTAMP)
+                : Optional.empty();
+    }
+
+    /** Returns whether {@code values} are times of day without a colon, such as 30, 100 and 1330. */
+    public static boolean areCompactClockTimes(List<String> values) {
+        return values.stream().allMatch(value -> value.matches("\\d{0,2}([0-5][05])|0"))
+                && values.stream().anyMatch(value -> value.length() > 2);
+    }
+
+    /** Returns whether {@code text} starts with a time of day, such as 13:30. */
+    public static boolean isClockTime(String text) {
+        return CLOCK_TIME.matcher(text).matches();
+    }
+
+    /** Returns whether the {@code suffix} of a time marks its second occurrence, as in 02:00 DST or 02:00*. */
+    public static boolean isRepeatMarker(String suffix) {
+        return suffix.equals("DST") || suffix.equals("*");
+    }
+
+    /** Returns the index of the offset or zone in a result of {@link #toIsoText}, or its length if it has none. */
+    public static int findZoneIndex(String isoText) {
+        boolean isPastDate = false;
+        for (int index = MIN_DATE_LENGTH; index < isoText.length(); index++) {
+            char next = isoText.charAt(index);
+            if (next == ' ' || next == '\t' || (next == 'T' && !isPastDate)) {
+                isPastDate = true;
+            } else if ((next < '0' || next > ':') && next != '.') {
+                return index;
+            }
+        }
+        return isoText.length();
     }
 
     /** Returns the orders in which {@code text} is a valid date; none if it is not a date whose order can vary. */
@@ -65,7 +115,12 @@ public final class DateSpellings {
         }
         Matcher matcher = DATE_TIME.matcher(text);
         if (!matcher.matches()) {
-            throw new InvalidInputException("expected a date or time, such as 2024-01-31 or 2024-01-31 13:30:00");
+            return findStartOfMonth(text)
+                    .or(() -> expandCompactText(text))
+                    .orElseThrow(() -> new InvalidInputException(
+                            DecimalSeparator.isNumber(text)
+                                    ? "expected a date or time (for a spreadsheet's serial numbers, pass --serial-dates)"
+                                    : "expected a date or time, such as 2024-01-31 or 2024-01-31 13:30:00"));
         }
         LocalDate date = findDate(matcher, order)
                 .orElseThrow(() -> new InvalidInputException(
@@ -81,6 +136,7 @@ public final class DateSpellings {
     /** A test without the pattern, since it runs for every row. The ISO parser rejects what passes wrongly. */
     private static boolean isIsoText(String text) {
         return startsWithYear(text)
+                && (text.charAt(4) == '-' || text.charAt(4) == '/' || text.indexOf(':') > MIN_DATE_LENGTH)
                 && text.charAt(4) != '.'
                 && text.indexOf(',') < 0
                 && text.indexOf('M') < 0
@@ -88,10 +144,38 @@ public final class DateSpellings {
     }
 
     private static boolean startsWithYear(String text) {
-        return text.length() >= 8
+        return text.length() >= MIN_DATE_LENGTH
                 && Character.isDigit(text.charAt(1))
                 && Character.isDigit(text.charAt(2))
                 && Character.isDigit(text.charAt(3));
+    }
+
+    /** Returns the first day of a month or quarter, such as 2024-01, 01/2024, 2024M01, 2024-Q1 or Q1 2024. */
+    private static Optional<String> findStartOfMonth(String text) {
+        return findStartOfMonth(YEAR_AND_MONTH.matcher(text), 1)
+                .or(() -> findStartOfMonth(MONTH_AND_YEAR.matcher(text), 1))
+                .or(() -> findStartOfMonth(YEAR_AND_QUARTER.matcher(text), 3))
+                .or(() -> findStartOfMonth(QUARTER_AND_YEAR.matcher(text), 3));
+    }
+
+    private static Optional<String> findStartOfMonth(Matcher matcher, int monthsPerPeriod) {
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        int month = (Integer.parseInt(matcher.group("period")) - 1) * monthsPerPeriod + 1;
+        return DateOrder.YMD
+                .findDate(List.of(matcher.group("year"), Integer.toString(month), "1"))
+                .map(LocalDate::toString);
+    }
+
+    private static Optional<String> expandCompactText(String text) {
+        Matcher matcher = COMPACT_DATE_TIME.matcher(text);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(matcher.group(1) + "-" + matcher.group(2) + "-" + requireNonNullElse(matcher.group(3), "01")
+                + " " + requireNonNullElse(matcher.group(4), "00") + ":" + requireNonNullElse(matcher.group(5), "00")
+                + ":" + requireNonNullElse(matcher.group(6), "00"));
     }
 
     private static Optional<LocalDate> findDate(Matcher matcher, DateOrder order) {

@@ -1,0 +1,175 @@
+package io.arimadb.cli.load;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.Row;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Assigns instants to local times at clock changes, for each series of a file.
+ *
+ * <p>When clocks go back from 02:00 to 01:00, a file of interval starts has the times from 01:00 to before 02:00
+ * twice, and a file of interval ends those after 01:00 up to 02:00. In both, the first occurrence has the old offset.
+ */
+final class ClockChangeResolver {
+    private record SeriesChange(String series, ZoneOffsetTransition transition) {}
+
+    private final SourceFile file;
+    private final KeyParser parser;
+    private final ZoneId zone;
+    private final Function<Row, String> seriesFunction;
+    private final int direction;
+    private final BiConsumer<Row, Instant> sink;
+
+    /** Creates a resolver. {@code direction} is 1 for a file in order of time, -1 for the reverse, and 0 for no order. */
+    ClockChangeResolver(
+            SourceFile file,
+            KeyParser parser,
+            Function<Row, String> seriesFunction,
+            int direction,
+            BiConsumer<Row, Instant> sink) {
+        this.file = file;
+        this.parser = parser;
+        this.seriesFunction = seriesFunction;
+        this.direction = direction;
+        this.sink = sink;
+        zone = parser.getTimeParser().getZone();
+    }
+
+    String getSeries(DeferredRow row) {
+        return seriesFunction.apply(row.row());
+    }
+
+    void emitRow(DeferredRow row, Instant instant) {
+        sink.accept(row.row(), instant);
+    }
+
+    /** Emits {@code rows}, which are in the file's order. */
+    void resolveLocalTimes(List<DeferredRow> rows) {
+        Map<SeriesChange, List<DeferredRow>> groups = new LinkedHashMap<>();
+        for (DeferredRow row : direction < 0 ? rows.reversed() : rows) {
+            ZoneOffsetTransition transition = zone.getRules().getTransition(row.localTime());
+            if (transition == null) {
+                transition = zone.getRules().getTransition(row.localTime().minusNanos(1));
+            }
+            if (row.isRepeat() && (transition == null || transition.isGap())) {
+                throw createError(
+                        row,
+                        "the suffix marks a repeated time, but clocks do not go back then in " + zone
+                                + " (see --time-zone)");
+            }
+            if (transition == null) {
+                emitRow(row, row.localTime().atZone(zone).toInstant());
+            } else {
+                groups.computeIfAbsent(new SeriesChange(getSeries(row), transition), _ -> new ArrayList<>())
+                        .add(row);
+            }
+        }
+        groups.forEach((change, group) -> {
+            if (change.transition.isGap()) {
+                resolveGap(change.transition, group);
+            } else {
+                resolveOverlap(change.transition, group);
+            }
+        });
+    }
+
+    InvalidInputException createError(DeferredRow row, String problem) {
+        return file.createCellError(row.row(), parser.getClockColumn(), problem);
+    }
+
+    /** The first skipped time can end an interval, unless the file also has its equivalent after the change. */
+    private void resolveGap(ZoneOffsetTransition transition, List<DeferredRow> rows) {
+        boolean hasTimeAfter = rows.stream().anyMatch(row -> row.localTime().equals(transition.getDateTimeAfter()));
+        for (DeferredRow row : rows) {
+            boolean isValid = row.localTime().equals(transition.getDateTimeAfter())
+                    || (row.localTime().equals(transition.getDateTimeBefore()) && !hasTimeAfter);
+            if (isValid) {
+                emitRow(row, transition.getInstant());
+            } else if (row.hasReading()) {
+                throw createError(
+                        row,
+                        "clocks skip this time in %s; if the file ignores clock changes, pass its offset, such as --time-zone=%s"
+                                .formatted(zone, transition.getOffsetBefore()));
+            } else {
+                file.printNotice(
+                        parser.getClockColumn(), "skipping rows without readings at times that clocks skip in " + zone);
+            }
+        }
+    }
+
+    private void resolveOverlap(ZoneOffsetTransition transition, List<DeferredRow> rows) {
+        Map<LocalDateTime, List<DeferredRow>> rowsByTime = rows.stream().collect(groupingBy(DeferredRow::localTime));
+        int secondPassIndex = findSecondPass(rows);
+        for (int index = 0; index < rows.size(); index++) {
+            DeferredRow row = rows.get(index);
+            List<DeferredRow> occurrences = rowsByTime.getOrDefault(row.localTime(), List.of());
+            boolean isSecond;
+            if (occurrences.size() > 2) {
+                throw createError(
+                        row,
+                        "clocks in %s show this time twice, but it has %d rows; select one series with --where, or write UTC offsets"
+                                .formatted(zone, occurrences.size()));
+            } else if (occurrences.stream().anyMatch(DeferredRow::isRepeat)) {
+                isSecond = row.isRepeat();
+            } else if (occurrences.size() == 2) {
+                isSecond = isSecondByOrder(row, occurrences);
+            } else if (secondPassIndex < 0) {
+                isSecond = assumeSecond(row, transition);
+            } else {
+                // Only a repeat shows that the time at which clocks go back ends an interval before the change.
+                isSecond = row.localTime().equals(transition.getDateTimeBefore()) || index >= secondPassIndex;
+            }
+            emitRow(
+                    row,
+                    row.localTime().toInstant(isSecond ? transition.getOffsetAfter() : transition.getOffsetBefore()));
+        }
+    }
+
+    private boolean isSecondByOrder(DeferredRow row, List<DeferredRow> occurrences) {
+        if (direction == 0) {
+            throw createError(
+                    row,
+                    "clocks in " + zone
+                            + " show this time twice, and the file is not in order of time; sort it, or write UTC offsets");
+        }
+        file.printNotice(
+                parser.getClockColumn(),
+                "telling apart the times that repeat when clocks go back by their order in the file");
+        return row.row().number() != occurrences.getFirst().row().number();
+    }
+
+    private boolean assumeSecond(DeferredRow row, ZoneOffsetTransition transition) {
+        if (!row.localTime().equals(transition.getDateTimeBefore())) {
+            file.printNotice(
+                    parser.getClockColumn(),
+                    "the hour that repeats when clocks go back in " + zone
+                            + " occurs only once, and is read as the second; if the file ignores clock changes, pass its offset with --time-zone");
+        }
+        return true;
+    }
+
+    /** Returns the index of the first row that is marked as a repeat or does not advance the clock, or -1. */
+    private static int findSecondPass(List<DeferredRow> rows) {
+        for (int index = 0; index < rows.size(); index++) {
+            if (rows.get(index).isRepeat()
+                    || (index > 0
+                            && !rows.get(index)
+                                    .localTime()
+                                    .isAfter(rows.get(index - 1).localTime()))) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}

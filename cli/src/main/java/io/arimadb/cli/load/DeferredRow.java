@@ -1,0 +1,13 @@
+package io.arimadb.cli.load;
+
+import io.arimadb.cli.load.file.Row;
+import java.time.LocalDateTime;
+
+/**
+ * A row at a clock change, whose instant depends on the other rows of its file.
+ *
+ * @param localTime the row's time; for a period, its start if periods are numbered by the clock
+ * @param isRepeat whether a suffix marks the second occurrence of that time
+ * @param hasReading false for a placeholder, whose numeric cells are all missing
+ */
+record DeferredRow(Row row, LocalDateTime localTime, boolean isRepeat, boolean hasReading) {}

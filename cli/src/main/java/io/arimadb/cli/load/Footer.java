@@ -1,0 +1,60 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.sql.type.TextValues.quoteForMessage;
+
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.Row;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The notes and totals after the last data row so far. They are invalid rows if another data row follows. */
+final class Footer {
+    static final int MAX_ROW_COUNT = 20;
+
+    private record Note(Row row, InvalidInputException error) {}
+
+    private final List<Note> notes = new ArrayList<>();
+    private boolean hasDataRow;
+
+    void recordDataRow() {
+        throwFirstError();
+        hasDataRow = true;
+    }
+
+    /** Records a row that failed with {@code error}, or throws the first error unless {@code isNote}. */
+    void recordInvalidRow(Row row, InvalidInputException error, boolean isNote) {
+        notes.add(new Note(row, error));
+        if (!isNote || notes.size() > MAX_ROW_COUNT) {
+            throwFirstError();
+        }
+    }
+
+    /** Continues with the next part of the file. */
+    void append(Footer next) {
+        if (next.hasDataRow) {
+            recordDataRow();
+        }
+        next.notes.forEach(note -> recordInvalidRow(note.row, note.error, true));
+    }
+
+    /** Reports the skipped rows at the end of {@code file}. */
+    void reportNotes(SourceFile file) {
+        if (!hasDataRow) {
+            throwFirstError();
+        }
+        for (Note note : notes) {
+            file.noticeConsumer()
+                    .accept("%s: skipping the footer %s"
+                            .formatted(
+                                    file.input().describeLocation(note.row),
+                                    quoteForMessage(
+                                            String.join(" ", note.row.cells()).strip())));
+        }
+    }
+
+    private void throwFirstError() {
+        if (!notes.isEmpty()) {
+            throw notes.getFirst().error;
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.arimadb.cli.load;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import io.arimadb.cli.load.text.DateFormat;
+import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.DateOrder;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.cli.load.text.TimeRanges;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Detects the formats of a file's dates and numbers, and refuses ambiguous ones. */
+final class FormatDetector {
+    private static final Pattern HUNDREDS = Pattern.compile("-?[1-9]\\d{2}");
+
+    private FormatDetector() {}
+
+    static DateFormat detectDateFormat(SourceFile file, int column, boolean isKey) {
+        List<String> values = file.readSampleValues(column);
+        boolean isRange = TimeRanges.areRanges(values);
+        if (isRange) {
+            file.printNotice(column, "storing the start of each interval");
+        }
+        DateOrder order = file.options().dateOrder;
+        return new DateFormat(
+                order != null ? order : detectDateOrder(file, column, values, isRange),
+                isRange,
+                isKey && file.options().serialDates);
+    }
+
+    /** Reads the file until only one order fits all dates of the column. */
+    private static DateOrder detectDateOrder(SourceFile file, int column, List<String> values, boolean isRange) {
+        Function<String, Set<DateOrder>> orderFinder =
+                value -> DateFormats.findValidOrders(isRange ? TimeRanges.removeEnd(value) : value);
+        Optional<String> example = values.stream()
+                .filter(value -> !orderFinder.apply(value).isEmpty())
+                .findFirst();
+        if (example.isEmpty()) {
+            return DateOrder.YMD;
+        }
+        Set<DateOrder> candidates = EnumSet.allOf(DateOrder.class);
+        file.scanColumn(column, () -> candidates.size() > 1, value -> {
+            Set<DateOrder> validOrders = orderFinder.apply(value);
+            // An invalid date is reported when its row is encoded.
+            if (!Collections.disjoint(candidates, validOrders)) {
+                candidates.retainAll(validOrders);
+            }
+        });
+        if (candidates.size() > 1) {
+            throw file.createValueError(
+                    column,
+                    example.get(),
+                    "the order of day and month is ambiguous; pass "
+                            + candidates.stream()
+                                    .map(order -> "--date-order " + Ascii.toLowerCase(order.name()))
+                                    .collect(joining(" or ")));
+        }
+        return candidates.iterator().next();
+    }
+
+    /** Returns the separator that most sampled numbers require, or the dialect's if none requires one. */
+    static DecimalSeparator detectDecimalSeparator(SourceFile file, List<Integer> numericColumns) {
+        if (file.options().decimalSeparator != null) {
+            return file.options().decimalSeparator;
+        }
+        DecimalSeparator conventional = file.input().getConventionalSeparator();
+        DecimalSeparator opposite = conventional.getOpposite();
+        int conventionalCount = 0;
+        int oppositeCount = 0;
+        for (int column : numericColumns) {
+            for (String value : file.readSampleValues(column)) {
+                boolean fitsConventional = conventional.accepts(value);
+                boolean fitsOpposite = opposite.accepts(value);
+                conventionalCount += fitsConventional && !fitsOpposite ? 1 : 0;
+                oppositeCount += fitsOpposite && !fitsConventional ? 1 : 0;
+            }
+        }
+        if (conventionalCount + oppositeCount == 0) {
+            numericColumns.forEach(column -> checkAssumedSeparator(file, column, conventional));
+        }
+        return oppositeCount > conventionalCount ? opposite : conventional;
+    }
+
+    /**
+     * In a number such as 1.234, the dialect's separator is assumed to be decimal, except beside a number such as 872:
+     * a writer of three decimals would have written 872.000. The other character is never assumed to separate thousands.
+     */
+    private static void checkAssumedSeparator(SourceFile file, int column, DecimalSeparator assumed) {
+        List<String> values =
+                file.readSampleValues(column).stream().filter(assumed::accepts).toList();
+        Optional<String> decimal = findValueWith(values, assumed);
+        Optional<String> ambiguous = findValueWith(values, assumed.getOpposite())
+                .or(() -> decimal.filter(_ -> values.stream().anyMatch(HUNDREDS.asMatchPredicate())));
+        if (ambiguous.isPresent()) {
+            throw file.createValueError(
+                    column,
+                    ambiguous.get(),
+                    "the separator may mark decimals or thousands; pass --decimal-separator point or --decimal-separator comma");
+        }
+        if (decimal.isPresent() && assumed == DecimalSeparator.COMMA) {
+            file.printNotice(
+                    column,
+                    "reading %s with a decimal comma; if the comma separates thousands, pass --decimal-separator point"
+                            .formatted(decimal.get()));
+        }
+    }
+
+    private static Optional<String> findValueWith(List<String> values, DecimalSeparator separator) {
+        return values.stream()
+                .filter(value -> value.indexOf(separator.getCharacter()) >= 0)
+                .findFirst();
+    }
+}

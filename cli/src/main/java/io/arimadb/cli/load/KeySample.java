@@ -1,0 +1,47 @@
+package io.arimadb.cli.load;
+
+import io.arimadb.cli.load.file.Row;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The rows of a few keys: those with the lowest hashes. Every part of a file chooses the same keys, so the merged
+ * samples show repeated times wherever they are in the file, for one multiplication and comparison per row.
+ */
+final class KeySample {
+    private static final int KEY_COUNT = 32;
+    private static final int MAX_ROWS_PER_KEY = 2000;
+
+    private final TreeMap<Long, List<Row>> rowsByHash = new TreeMap<>();
+    private long maxHash = Long.MAX_VALUE;
+
+    void addRow(long key, Row row) {
+        // An odd factor makes this a bijection, so the hash identifies the key.
+        long hash = (key ^ (key >>> 29)) * 0x9E3779B97F4A7C15L;
+        if (hash <= maxHash) {
+            addRowByHash(hash, row);
+        }
+    }
+
+    void addAll(KeySample other) {
+        other.rowsByHash.headMap(maxHash, true).forEach((hash, rows) -> rows.forEach(row -> addRowByHash(hash, row)));
+    }
+
+    /** Returns the rows of each sampled key. */
+    Collection<List<Row>> getGroups() {
+        return rowsByHash.values();
+    }
+
+    private void addRowByHash(long hash, Row row) {
+        List<Row> rows = rowsByHash.computeIfAbsent(hash, _ -> new ArrayList<>());
+        if (rows.size() < MAX_ROWS_PER_KEY) {
+            rows.add(row);
+        }
+        if (rowsByHash.size() > KEY_COUNT) {
+            rowsByHash.pollLastEntry();
+            maxHash = rowsByHash.lastKey();
+        }
+    }
+}

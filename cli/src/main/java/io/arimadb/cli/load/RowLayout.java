@@ -1,0 +1,172 @@
+package io.arimadb.cli.load;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
+import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.PeriodLabel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a file into rows to load: applies --where, --date-columns and --unpivot. Thread-safe. */
+final class RowLayout {
+    static final List<String> DATE_PART_NAMES = List.of("year", "month", "day", "hour", "minute");
+    static final String PERIOD_COLUMN = "period";
+    private static final String VALUE_COLUMN = "value";
+
+    private final Path path;
+    private final List<String> fileColumnNames;
+    private final Map<Integer, String> filters = new HashMap<>();
+    private final List<Integer> dateColumns;
+    private final List<Integer> unpivotedColumns;
+    private final List<String> periodLabels;
+    private final List<Integer> copiedColumns;
+    private final List<String> columnNames = new ArrayList<>();
+    private final @Nullable String timeColumn;
+
+    RowLayout(Path path, List<String> fileColumnNames, List<String> dateColumnNames, LoadOptions options) {
+        this.path = path;
+        this.fileColumnNames = fileColumnNames;
+        options.filters.forEach((name, value) -> filters.put(getFileColumn(name), value));
+        dateColumns = dateColumnNames.stream().map(this::getFileColumn).toList();
+        unpivotedColumns = options.unpivotRange == null ? List.of() : getFileColumns(options.unpivotRange);
+        periodLabels = getPeriodLabels(options.firstPeriod);
+        copiedColumns = IntStream.range(0, fileColumnNames.size())
+                .filter(column -> !dateColumns.contains(column) && !unpivotedColumns.contains(column))
+                .boxed()
+                .toList();
+        copiedColumns.forEach(column -> columnNames.add(fileColumnNames.get(column)));
+        if (dateColumns.isEmpty()) {
+            timeColumn = options.timeColumn;
+        } else {
+            timeColumn = ColumnNames.findIndex(columnNames, "time") < 0 ? "time" : "date_time";
+            columnNames.addFirst(timeColumn);
+        }
+        if (!unpivotedColumns.isEmpty()) {
+            columnNames.addAll(List.of(PERIOD_COLUMN, VALUE_COLUMN));
+        }
+        for (String name : columnNames) {
+            if (columnNames.indexOf(name) != columnNames.lastIndexOf(name)) {
+                throw new InvalidInputException(
+                        "%s has two columns named \"%s\"; rename them with --columns", path, name);
+            }
+        }
+    }
+
+    /**
+     * Returns the columns named year, month, day, hour and minute, up to the first that is absent. Hours count only
+     * if one is 0, since the hours 1 to 24 are periods.
+     */
+    static List<String> findDateColumns(List<String> names, List<Row> sample) {
+        List<String> dateNames = new ArrayList<>();
+        for (String part : DATE_PART_NAMES) {
+            int column = ColumnNames.findIndex(names, part);
+            if (column < 0
+                    || (part.equals("hour")
+                            && sample.stream()
+                                    .noneMatch(row -> row.getCell(column).matches("0+")))) {
+                break;
+            }
+            dateNames.add(names.get(column));
+        }
+        return dateNames.size() >= 2 ? dateNames : List.of();
+    }
+
+    List<String> getFileColumnNames() {
+        return fileColumnNames;
+    }
+
+    /** Returns the names of the cells in the rows that {@link #convertRow} yields. */
+    List<String> getColumnNames() {
+        return columnNames;
+    }
+
+    /** Returns the name of the time column, unless it is left to the table or to inference. */
+    @Nullable
+    String getTimeColumn() {
+        return timeColumn;
+    }
+
+    /** Yields no row, one, or with --unpivot one for each period whose cell is not empty. */
+    void convertRow(Row row, Consumer<Row> consumer) {
+        if (!filters.isEmpty()
+                && !filters.entrySet().stream()
+                        .allMatch(filter -> row.getCell(filter.getKey()).equals(filter.getValue()))) {
+            return;
+        }
+        if (dateColumns.isEmpty() && unpivotedColumns.isEmpty()) {
+            consumer.accept(row);
+            return;
+        }
+        List<String> cells = new ArrayList<>();
+        if (!dateColumns.isEmpty()) {
+            cells.add(joinDateParts(row));
+        }
+        copiedColumns.forEach(column -> cells.add(row.getCell(column)));
+        if (unpivotedColumns.isEmpty()) {
+            consumer.accept(new Row(row.number(), cells));
+        }
+        for (int index = 0; index < unpivotedColumns.size(); index++) {
+            String value = row.getCell(unpivotedColumns.get(index));
+            if (!value.isEmpty()) {
+                List<String> periodCells = new ArrayList<>(cells);
+                periodCells.addAll(List.of(periodLabels.get(index), value));
+                consumer.accept(new Row(row.number(), periodCells));
+            }
+        }
+    }
+
+    private String joinDateParts(Row row) {
+        List<String> parts = dateColumns.stream().map(row::getCell).toList();
+        // A first column that is longer than a year holds whole dates.
+        int hourIndex = parts.getFirst().length() > 4 ? 1 : 3;
+        String date = hourIndex == 1
+                ? parts.getFirst()
+                : joinDate(parts.get(0), parts.get(1), parts.size() > 2 ? parts.get(2) : "1");
+        if (parts.size() <= hourIndex) {
+            return date;
+        }
+        String minute = parts.size() > hourIndex + 1 ? parts.get(hourIndex + 1) : "0";
+        return date + " " + parts.get(hourIndex) + (minute.length() == 1 ? ":0" : ":") + minute;
+    }
+
+    private static String joinDate(String year, String month, String day) {
+        return Ints.tryParse(month) != null ? String.join("-", year, month, day) : String.join(" ", day, month, year);
+    }
+
+    /** Names such as h1 or 02X are the labels. Other names, such as 00:30, are numbered in order. */
+    private List<String> getPeriodLabels(int firstPeriod) {
+        List<String> names = unpivotedColumns.stream().map(fileColumnNames::get).toList();
+        return names.stream().allMatch(name -> PeriodLabel.find(name).isPresent())
+                ? names
+                : IntStream.range(0, names.size())
+                        .mapToObj(index -> Integer.toString(firstPeriod + index))
+                        .toList();
+    }
+
+    private List<Integer> getFileColumns(String range) {
+        List<Integer> bounds = Splitter.on("..")
+                .limit(2)
+                .splitToStream(range)
+                .map(this::getFileColumn)
+                .toList();
+        if (bounds.getFirst() >= bounds.getLast()) {
+            throw new InvalidInputException(
+                    "--unpivot takes the first and the last column, such as h1..h24, but is %s", range);
+        }
+        return IntStream.rangeClosed(bounds.getFirst(), bounds.getLast())
+                .boxed()
+                .toList();
+    }
+
+    private int getFileColumn(String name) {
+        return ColumnNames.getIndex(fileColumnNames, FileColumnNames.truncateName(name), path);
+    }
+}

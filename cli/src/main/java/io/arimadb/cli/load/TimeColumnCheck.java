@@ -1,0 +1,193 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadOptions.formatOption;
+
+import com.google.common.base.Ascii;
+import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.PeriodColumns;
+import io.arimadb.cli.load.text.PeriodLabel;
+import io.arimadb.cli.load.text.TimeRanges;
+import io.arimadb.storage.ColumnType;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that the time column orders the rows, and otherwise names the options that make it do so. A time column that
+ * holds only part of the time is refused, unless the user chose it. Several series in one file get a notice.
+ */
+final class TimeColumnCheck {
+    private static final Pattern PERIOD_NAME =
+            Pattern.compile(".*(hour|period|interval|minute|time).*|h|he|hh|hr|sp", Pattern.CASE_INSENSITIVE);
+    private static final int MAX_PERIOD_NUMBER = 300;
+    private static final int MAX_LISTED_VALUE_COUNT = 5;
+
+    private final SourceFile file;
+    private final List<String> names;
+    private final int timeColumn;
+    private final ColumnType timeType;
+    private final boolean isDaily;
+
+    private TimeColumnCheck(RowEncoder encoder, KeySample sample) {
+        file = encoder.getFile();
+        names = file.columnNames();
+        timeColumn = encoder.getTimeColumn();
+        timeType = encoder.getTimeType();
+        KeyParser parser = encoder.getKeyParser();
+        isDaily = parser != null
+                && file.options().getSecondTimeColumn() == null
+                && sample.getGroups().stream().allMatch(rows -> parser.isStartOfDay(rows.getFirst()));
+    }
+
+    /** Checks the {@code sample} of one or more files that have the same columns as that of {@code encoder}. */
+    static void checkTimeColumn(RowEncoder encoder, KeySample sample) {
+        TimeColumnCheck check = new TimeColumnCheck(encoder, sample);
+        check.checkPeriodColumns();
+        RepeatedTimes.find(sample).ifPresent(check::reportRepeats);
+    }
+
+    private void checkPeriodColumns() {
+        Optional<PeriodColumns> columns = PeriodColumns.find(names);
+        if (isDaily && columns.isPresent()) {
+            String first = names.get(columns.get().firstIndex());
+            String last = names.get(columns.get().lastIndex());
+            reportProblem(
+                    "the file has one row for each day, with its periods in the columns \"%s\" to \"%s\"; to load a row for each period, pass %s%s"
+                            .formatted(
+                                    first,
+                                    last,
+                                    formatOption("--unpivot", first + ".." + last),
+                                    formatPeriodOptions(
+                                            Integer.toString(columns.get().periodMinutes()),
+                                            PeriodLabel.find(first)
+                                                    .map(PeriodLabel::number)
+                                                    .orElse(1))),
+                    file.isNewTable());
+        }
+    }
+
+    private void reportRepeats(RepeatedTimes repeats) {
+        String problem = "up to %d rows have the same time".formatted(repeats.getMaxRowCount());
+        Optional<String> timeOfDayAdvice = isDaily ? findTimeOfDayAdvice(repeats) : Optional.empty();
+        if (timeOfDayAdvice.isPresent()) {
+            reportProblem(
+                    problem + "; to add the time of day, pass " + timeOfDayAdvice.get(),
+                    file.isNewTable() || timeType != ColumnType.DATE);
+            return;
+        }
+        Optional<String> timeColumnAdvice = findTimeColumnAdvice(repeats);
+        if (timeColumnAdvice.isPresent()) {
+            reportProblem(
+                    problem + "; to order them, pass " + timeColumnAdvice.get(),
+                    file.isNewTable() && repeats.isMajority());
+            return;
+        }
+        file.printNotice(
+                timeColumn,
+                problem
+                        + repeats.findSeriesColumn(names.size())
+                                .filter(column -> !hasPeriodName(column))
+                                .map(column -> describeSeries(repeats, column))
+                                .orElse(
+                                        ", but a fit needs one. If other columns are part of the time, pass --time-column, --date-columns, --period-column or"
+                                                + " --time-of-day-column; if they name a series, --where; if the times are local, --time-zone"));
+    }
+
+    private String describeSeries(RepeatedTimes repeats, int column) {
+        List<String> values =
+                repeats.getDistinctValues(column).stream().sorted().toList();
+        return ", and the column \"%s\" separates them (%s%s). A fit needs one series: to load one into a table of its own, pass %s"
+                .formatted(
+                        names.get(column),
+                        String.join(", ", values.subList(0, Math.min(values.size(), MAX_LISTED_VALUE_COUNT))),
+                        values.size() > MAX_LISTED_VALUE_COUNT ? ", ..." : "",
+                        formatOption("--where", names.get(column) + "=" + values.getFirst()));
+    }
+
+    private Optional<String> findTimeOfDayAdvice(RepeatedTimes repeats) {
+        int hour = ColumnNames.findIndex(names, "hour");
+        int minute = ColumnNames.findIndex(names, "minute");
+        if (hour >= 0
+                && minute >= 0
+                && repeats.getDistinctValues(hour).stream().anyMatch(value -> value.matches("0+"))) {
+            return Optional.of(formatOption(
+                    "--date-columns", String.join(",", names.get(timeColumn), names.get(hour), names.get(minute))));
+        }
+        return IntStream.range(0, names.size())
+                .filter(repeats::variesWithinTime)
+                .boxed()
+                .sorted(Comparator.comparing(column -> !repeats.separatesRows(column) || !hasPeriodName(column)))
+                .flatMap(column -> findTimeOfDayAdvice(column, repeats.getDistinctValues(column)).stream())
+                .findFirst();
+    }
+
+    private Optional<String> findTimeOfDayAdvice(int column, List<String> values) {
+        if (values.stream().allMatch(DateFormats::isClockTime)
+                || (hasPeriodName(column) && DateFormats.areCompactClockTimes(values))) {
+            return Optional.of(formatOption("--time-of-day-column", names.get(column)));
+        }
+        IntSummaryStatistics numbers = values.stream()
+                .flatMap(value -> PeriodLabel.find(value).stream())
+                .mapToInt(PeriodLabel::number)
+                .summaryStatistics();
+        if (numbers.getCount() < values.size() || numbers.getMin() < 0 || numbers.getMax() > MAX_PERIOD_NUMBER) {
+            return Optional.empty();
+        }
+        OptionalInt minutes = numbers.getMin() <= 1
+                ? PeriodColumns.findPeriodMinutes(numbers.getMax() - numbers.getMin() + 1)
+                : OptionalInt.empty();
+        if (minutes.isEmpty() && !hasPeriodName(column)) {
+            return Optional.empty();
+        }
+        String fallbackMinutes = Ascii.toLowerCase(names.get(column)).startsWith("hour") ? "60" : "MINUTES";
+        return Optional.of(formatOption("--period-column", names.get(column))
+                + formatPeriodOptions(
+                        minutes.isPresent() ? Integer.toString(minutes.getAsInt()) : fallbackMinutes,
+                        numbers.getMin()));
+    }
+
+    private Optional<String> findTimeColumnAdvice(RepeatedTimes repeats) {
+        if (timeType.isInteger()
+                && repeats.getDistinctValues(timeColumn).stream().allMatch(value -> value.matches("(19|20)\\d\\d"))) {
+            return Optional.of("the columns of the year, month, day and hour with --date-columns");
+        }
+        return IntStream.range(0, names.size())
+                .filter(column ->
+                        file.options().timeColumn == null && column != timeColumn && repeats.separatesRows(column))
+                .filter(column -> repeats.getDistinctValues(column).stream()
+                        .allMatch(value -> DateFormats.findType(TimeRanges.removeSeparatedEnd(value))
+                                .isPresent()))
+                .mapToObj(column -> formatOption("--time-column", names.get(column)))
+                .findFirst();
+    }
+
+    private void reportProblem(String problem, boolean isError) {
+        if (!isError
+                || file.options().timeColumn != null
+                || !file.options().dateColumns.isEmpty()) {
+            file.printNotice(timeColumn, problem);
+            return;
+        }
+        String name = names.get(timeColumn);
+        throw new InvalidInputException(
+                "%s, column \"%s\": %s. To load the rows as they are, name the time column with %s",
+                file.input().getPath(),
+                name,
+                problem,
+                file.layout().getTimeColumn() == null ? formatOption("--time-column", name) : "--date-columns");
+    }
+
+    private boolean hasPeriodName(int column) {
+        return PERIOD_NAME.matcher(names.get(column)).matches();
+    }
+
+    private static String formatPeriodOptions(String minutes, int firstPeriod) {
+        return " --period-minutes " + minutes + (firstPeriod == 0 ? " --first-period 0" : "");
+    }
+}

@@ -1,0 +1,42 @@
+package io.arimadb.cli.load.file;
+
+import io.arimadb.cli.client.InvalidInputException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of the table in a CSV file or a worksheet.
+ *
+ * @param names empty if the table has no header
+ */
+record Header(List<String> names, long firstDataLine) {
+    /** Applies {@code options} to the first {@code rows} that are not blank, and detects what they leave open. */
+    static Header find(Path path, List<Row> rows, FileOptions options) {
+        Optional<Row> row = findRow(path, rows, options.headerLine);
+        return new Header(
+                row.map(header -> header.cells().subList(0, header.getWidth())).orElse(List.of()),
+                Math.max(options.dataLine, row.map(Row::number).orElse(0L) + 1));
+    }
+
+    /** A header recurs where files were concatenated. */
+    boolean isDataRow(Row row) {
+        return row.number() >= firstDataLine
+                && (names.isEmpty()
+                        || !row.getCell(0).equals(names.getFirst())
+                        || !row.cells().equals(names));
+    }
+
+    private static Optional<Row> findRow(Path path, List<Row> rows, @Nullable Integer headerLine) {
+        if (headerLine == null) {
+            return HeaderDetector.findHeader(path, rows);
+        }
+        Optional<Row> headerRow =
+                rows.stream().filter(row -> row.number() == headerLine).findFirst();
+        if (headerRow.isEmpty() && headerLine != 0) {
+            throw new InvalidInputException("%s has no column names on --header-line %d", path, headerLine);
+        }
+        return headerRow;
+    }
+}
