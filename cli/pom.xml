@@ -7,6 +7,9 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>arimadb-cli</artifactId>
+  <properties>
+    <fastexcel.version>0.20.2</fastexcel.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.arimadb</groupId>
@@ -64,7 +67,13 @@
     <dependency>
       <groupId>org.dhatim</groupId>
       <artifactId>fastexcel-reader</artifactId>
-      <version>0.20.2</version>
+      <version>${fastexcel.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.dhatim</groupId>
+      <artifactId>fastexcel</artifactId>
+      <version>${fastexcel.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

@@ -27,6 +27,11 @@ final class FormatDetector {
         boolean isRange = TimeRanges.areRanges(values);
         if (isRange) {
             file.printNotice(column, "storing the start of each interval");
+        } else if (!values.isEmpty() && values.stream().allMatch(TimeRanges::isAmbiguous)) {
+            throw file.createValueError(
+                    column,
+                    values.getFirst(),
+                    "the end may be that of an interval or a UTC offset; write an interval as 04:00 - 05:00, or an offset as T04:00-05:00");
         }
         DateOrder order = file.options().dateOrder;
         return new DateFormat(

@@ -218,9 +218,12 @@ final class RowEncoder {
     private String getAdvice(String cell, Field field) {
         String name = file.columnNames().get(field.source);
         Optional<String> unit = Quantities.findUnit(cell).filter(_ -> field.type.isNumeric());
+        Optional<String> periodAdvice = TimeColumnCheck.findPeriodAdvice(name, cell);
         List<String> advice = new ArrayList<>();
         if (unit.isPresent() && file.units().containsKey(field.source)) {
             return "; its unit differs from " + file.units().get(field.source) + ", so convert the column to one unit";
+        } else if (periodAdvice.isPresent()) {
+            advice.add("if the column numbers the periods of each date, pass " + periodAdvice.get());
         } else if (unit.isPresent()) {
             advice.add("to remove the unit, pass " + formatOption("--unit", name + "=" + unit.get()));
         } else if (CharMatcher.inRange('1', '9').matchesNoneOf(cell) || cell.startsWith("#")) {

@@ -2,7 +2,6 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadOptions.formatOption;
 
-import com.google.common.base.Ascii;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormats;
@@ -25,6 +24,7 @@ import java.util.stream.IntStream;
 final class TimeColumnCheck {
     private static final Pattern PERIOD_NAME =
             Pattern.compile(".*(hour|period|interval|minute|time).*|h|he|hh|hr|sp", Pattern.CASE_INSENSITIVE);
+    private static final Pattern HOUR_NAME = Pattern.compile("hour.*|h|he|hr", Pattern.CASE_INSENSITIVE);
     private static final int MAX_PERIOD_NUMBER = 300;
     private static final int MAX_LISTED_VALUE_COUNT = 5;
 
@@ -50,6 +50,13 @@ final class TimeColumnCheck {
         TimeColumnCheck check = new TimeColumnCheck(encoder, sample);
         check.checkPeriodColumns();
         RepeatedTimes.find(sample).ifPresent(check::reportRepeats);
+    }
+
+    /** Returns the options for a {@code cell} such as 02X that is not a number, if its column is named like periods. */
+    static Optional<String> findPeriodAdvice(String columnName, String cell) {
+        return PeriodLabel.find(cell)
+                .filter(_ -> PERIOD_NAME.matcher(columnName).matches() && cell.matches("\\d{1,2}\\D+"))
+                .map(_ -> formatPeriodColumnOptions(columnName, OptionalInt.empty(), 1));
     }
 
     private void checkPeriodColumns() {
@@ -145,11 +152,7 @@ final class TimeColumnCheck {
         if (minutes.isEmpty() && !hasPeriodName(column)) {
             return Optional.empty();
         }
-        String fallbackMinutes = Ascii.toLowerCase(names.get(column)).startsWith("hour") ? "60" : "MINUTES";
-        return Optional.of(formatOption("--period-column", names.get(column))
-                + formatPeriodOptions(
-                        minutes.isPresent() ? Integer.toString(minutes.getAsInt()) : fallbackMinutes,
-                        numbers.getMin()));
+        return Optional.of(formatPeriodColumnOptions(names.get(column), minutes, numbers.getMin()));
     }
 
     private Optional<String> findTimeColumnAdvice(RepeatedTimes repeats) {
@@ -185,6 +188,13 @@ final class TimeColumnCheck {
 
     private boolean hasPeriodName(int column) {
         return PERIOD_NAME.matcher(names.get(column)).matches();
+    }
+
+    private static String formatPeriodColumnOptions(String columnName, OptionalInt minutes, int firstPeriod) {
+        String fallbackMinutes = HOUR_NAME.matcher(columnName).matches() ? "60" : "MINUTES";
+        return formatOption("--period-column", columnName)
+                + formatPeriodOptions(
+                        minutes.isPresent() ? Integer.toString(minutes.getAsInt()) : fallbackMinutes, firstPeriod);
     }
 
     private static String formatPeriodOptions(String minutes, int firstPeriod) {

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.ZoneAbbreviations;
 import io.arimadb.sql.type.DateTimeParser;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.ColumnType;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the zone of text without an offset; null means UTC for a timestamptz column
  */
 record TimeParser(
-        ColumnType type, DateFormat format, @Nullable ZoneId timeZone) {
+        ColumnType type, DateFormat format, @Nullable ZoneId timeZone, ZoneAbbreviations abbreviations) {
     private static final CharMatcher ZONE_PADDING = CharMatcher.anyOf("() ");
 
     /**
@@ -32,6 +33,10 @@ record TimeParser(
      * @param isRepeat whether a suffix marks the second occurrence of a local time
      */
     record ParsedTime(long micros, boolean isInstant, boolean isRepeat) {}
+
+    TimeParser(ColumnType type, DateFormat format, @Nullable ZoneId timeZone) {
+        this(type, format, timeZone, new ZoneAbbreviations(timeZone));
+    }
 
     /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
     long parseValue(String text) {
@@ -48,7 +53,8 @@ record TimeParser(
         if (DateFormats.isRepeatMarker(zone)) {
             return new ParsedTime(parseLocalMicros(text.substring(0, zoneIndex)), false, true);
         }
-        byte[] bytes = (text.charAt(zoneIndex) == '(' ? text.substring(0, zoneIndex) + zone : text).getBytes(UTF_8);
+        String zoneId = abbreviations.findOffset(zone).map(ZoneOffset::getId).orElse(zone);
+        byte[] bytes = (text.endsWith(zoneId) ? text : text.substring(0, zoneIndex) + zoneId).getBytes(UTF_8);
         long micros = DateTimeParser.parseTimestampWithZone(bytes, 0, bytes.length, ZoneOffset.UTC);
         if (type != ColumnType.TIMESTAMPTZ
                 && timeZone == null

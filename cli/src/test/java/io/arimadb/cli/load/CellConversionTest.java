@@ -1,7 +1,9 @@
 package io.arimadb.cli.load;
 
+import static io.arimadb.cli.load.LoadedFile.extractOptions;
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadIntoTable;
+import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,10 +45,93 @@ class CellConversionTest {
                 "31-JAN-24 13:30",
                 "31JAN2024:13:30:00",
                 "Wednesday, January 31st, 2024 1:30pm",
-                "2024-01-31 13:30:00,000"
+                "2024-01-31 13:30:00,000",
+                "202401311330",
+                "20240131133000",
+                "31.01.2024 13:30 - 31.01.2024 14:00",
+                "2024-01-31 13:30-2024-01-31 14:00",
+                "2024-01-31T13:30/2024-01-31T14:00",
+                "2024-01-31 13:30 – 14:00",
+                "1/31/2024 1:30 PM to 1/31/2024 2:00 PM"
             })
     void readsDateFormat(String text) throws Exception {
         assertThat(loadRows("time,v\n\"" + text + "\",1\n")).containsExactly("2024-01-31 13:30:00|1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"20240401", "202404", "2024-04", "2024/4", "04/2024", "2024M04", "2024-Q2", "Q2 2024"})
+    void readsDateOrMonth(String text) throws Exception {
+        assertThat(loadRows("start,v\n" + text + ",1\n")).containsExactly("2024-04-01|1");
+    }
+
+    @Test
+    void distinguishesRangeFromOffset() throws Exception {
+        assertThat(loadRows("t,v\n2024-01-31 04:00-05:00,1\n2024-01-31 05:00-06:00,2\n"))
+                .containsExactly("2024-01-31 04:00:00|1", "2024-01-31 05:00:00|2");
+        assertThat(loadRows("t,v\n2024-01-31 04:00-05:00,1\n2024-01-31 05:00-05:00,2\n"))
+                .containsExactly("2024-01-31 09:00:00+00|1", "2024-01-31 10:00:00+00|2");
+        assertThat(loadRows("t,v\n2024-11-03 01:00-04:00,1\n2024-11-03 01:00-05:00,2\n"))
+                .containsExactly("2024-11-03 05:00:00+00|1", "2024-11-03 06:00:00+00|2");
+        assertThat(loadRows("t,v\n2024-01-31 04:00 - 05:00 +01:00,1\n")).containsExactly("2024-01-31 03:00:00+00|1");
+        assertThatThrownBy(() -> loadRows("t,v\n2024-01-31 04:00-05:00,1\n"))
+                .hasMessageContaining("interval or a UTC offset");
+        assertThat(loadRows("t,v\n2024-01-31T04:00-05:00,1\n")).containsExactly("2024-01-31 09:00:00+00|1");
+    }
+
+    @Test
+    void readsSerialDatesOnlyOnRequest() throws Exception {
+        Path days = writeFile("date,v\n45322,7\n45323,5\n");
+        assertThat(loadWithAdvice(days).rows()).containsExactly("2024-01-31|7", "2024-02-01|5");
+        assertThat(loadIntoNewTable(days, "--column-type=date=bigint").rows()).containsExactly("45322|7", "45323|5");
+        assertThat(loadWithAdvice(writeFile("time;v\n45322,04167;7\n45322,5;5\n"))
+                        .rows())
+                .containsExactly("2024-01-31 01:00:00|7", "2024-01-31 12:00:00|5");
+        LoadedFile counter = loadIntoNewTable(writeFile("ts,v\n45322,7\n45323,5\n"));
+        assertThat(counter.rows()).containsExactly("45322|7", "45323|5");
+        assertThat(counter.getNotice("integer times")).contains("--serial-dates");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-, 20", "n/a, 20", "-, 1500", "#N/A, 1500", "bad, 20"})
+    void keepsReadingsAmongMarkersNumeric(String marker, int markerCount) throws Exception {
+        String content = IntStream.range(0, markerCount + 3)
+                .mapToObj(index -> index + "," + (index < markerCount ? marker : index - markerCount + ".5") + "\n")
+                .collect(joining("", "ts,v\n", ""));
+        LoadedFile loaded = loadWithAdvice(writeFile(content));
+        assertThat(loaded.schema().columns().getLast().type()).isEqualTo(ColumnType.DOUBLE_PRECISION);
+        assertThat(loaded.rows()).startsWith("0|NULL").endsWith(markerCount + 2 + "|2.5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s kWh", "%sMW", "%s %%", "$%s", "%s €/MWh"})
+    void removesUnitOnRequest(String format) throws Exception {
+        Path file = writeFile("ts,Net load\n1,%s\n2,%s\n3,%s\n"
+                .formatted(format, format, format)
+                .formatted("1.5", "20", "-3"));
+        assertThat(loadWithAdvice(file).rows()).containsExactly("1|1.5", "2|20", "3|-3");
+    }
+
+    @Test
+    void refusesMixedUnits() throws Exception {
+        Path file = writeFile("ts,v\n1,900 kWh\n2,950 kWh\n3,1.1 MWh\n");
+        assertThatThrownBy(() -> loadWithAdvice(file)).hasMessageContainingAll("line 4", "differs from kWh");
+        assertThat(loadIntoNewTable(file, "--column-type=v=text").rows()).endsWith("3|1.1 MWh");
+    }
+
+    @Test
+    void reportsNumbersStoredAsText() throws Exception {
+        Path file = writeFile("ts,v\n1,0950\n2,1020\n");
+        String notice = loadIntoNewTable(file).getNotice("storing text");
+        assertThat(loadIntoNewTable(file, extractOptions(notice, " pass ")).rows())
+                .containsExactly("1|950", "2|1020");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ts;v\n1;1,024\n2;872\n", "ts;v\n1;1.024\n2;872\n", "ts\tv\n1\t1.024\n2\t872\n"})
+    void refusesThreeDecimalsBesideHundreds(String content) throws Exception {
+        assertThatThrownBy(() -> loadRows(content)).hasMessageContainingAll("line 2", "decimals or thousands");
+        assertThat(loadRows(content, "--decimal-separator=" + (content.contains(",") ? "point" : "comma")))
+                .containsExactly("1|1024", "2|872");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.arimadb.sql.token.SqlQuoting.quoteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.arimadb.storage.Column;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -62,7 +64,11 @@ class FileDialectTest {
                 "Load report; north | 2024\n\n" + CLEAN,
                 "Load report,\n,\n" + CLEAN,
                 "# Exported: 2024-02-01\nExported,2024-02-01\nSource:,Grid\n" + CLEAN,
-                "Details,Values\n" + CLEAN);
+                "Details,Values\n" + CLEAN,
+                CLEAN + "Figures are provisional.\nSource:,Grid\n",
+                CLEAN + "\nTotal,1227.25\n",
+                CLEAN.replace(',', ';').replaceAll("2024-01-31 13:(..):00", "Jan 31, 2024 01:$1 PM"),
+                decimalCommas.replaceAll("2024-01-31 ", "Wednesday, January 31, 2024, "));
     }
 
     @ParameterizedTest
@@ -83,6 +89,45 @@ class FileDialectTest {
         Path file = writeFile(HEADER + "UTC,MW\n" + BODY);
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 2", "\"UTC\"", "--data-line");
         assertThat(loadIntoNewTable(file, "--data-line=3").rows()).isEqualTo(EXPECTED_ROWS);
+    }
+
+    @Test
+    void skipsNotesOnlyAtEndOfFile() throws Exception {
+        assertThat(loadIntoNewTable(writeFile(CLEAN + "Provisional\n")).notices())
+                .singleElement(STRING)
+                .contains("line 4: skipping the footer \"Provisional\"");
+        // The counts put the note on both sides of the boundary between two parts.
+        for (int pairCount : new int[] {1, 9_708, 9_709, 9_710}) {
+            Path file =
+                    writeFile(HEADER + BODY.repeat(pairCount) + "Provisional figures follow in the next rows\n" + BODY);
+            assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("line " + (2 * pairCount + 2));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2024-01-3", "2024-01-31 14:00:00", "2024-01-31 14:00:00,oops", ",12.5"})
+    void refusesInvalidLastRow(String line) throws Exception {
+        Path file = writeFile(CLEAN + line);
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("line 4");
+    }
+
+    @Test
+    void truncatesLongNameAtCharacterBoundary() throws Exception {
+        String name = "é".repeat(40);
+        LoadedFile loaded = loadIntoNewTable(writeFile(name + ",demand\n" + BODY), "--time-column=" + name);
+        assertThat(loaded.schema().getTimeColumn().name()).isEqualTo("é".repeat(31));
+        assertThat(loaded.getNotice("truncated")).contains("--columns");
+        Path file = writeFile("time," + name + "a," + name + "b\n2024-01-31,1,2\n");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("two columns", "--columns");
+    }
+
+    @Test
+    void namesUnsupportedFormats() throws Exception {
+        Path legacyWorkbook =
+                Files.write(directory.resolve("a.xls"), HexFormat.of().parseHex("d0cf11e0a1b11ae10000"));
+        assertThatThrownBy(() -> loadIntoNewTable(legacyWorkbook)).hasMessageContaining("Excel 97");
+        Path meterData = writeFile("100,NEM12,202401310000,A,B\n200,N1,E1,E1,E1,,M1,kWh,30,\n900\n");
+        assertThatThrownBy(() -> loadIntoNewTable(meterData)).hasMessageContaining("NEM12 meter data");
     }
 
     @Test

@@ -56,6 +56,32 @@ class LoadCommandTest {
         }
     }
 
+    @Test
+    void partialTimeCommitsNothing() throws Exception {
+        String content = "Date,Hour,v\n2024-01-31,1,5\n2024-01-31,2,6\n";
+        Programs.Result result = loadFiles("--table load_periods", content);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("pass --period-column Hour --period-minutes 60.");
+        assertThat(loadFiles("--table load_periods --period-column Hour --period-minutes 60", content)
+                        .checkSuccess())
+                .contains("CREATE TABLE", "Loaded 2 rows");
+    }
+
+    @Test
+    void replacingOneSeriesKeepsTheOthers() throws Exception {
+        String header = "time,zone,v\n";
+        String north = header + "2024-01-31,north,1\n2024-02-01,north,2\n";
+        String south = header + "2024-01-31,south,3\n2024-02-01,south,4\n";
+        assertThat(loadFiles("--table load_zones", north, south).stderr()).contains("--where zone=north");
+        Programs.Result result = loadFiles("--table load_zones --replace --where zone=north", north, south);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("--replace would also delete");
+        loadFiles("--table load_north --where zone=north", north, south).checkSuccess();
+        assertThat(loadFiles("--table load_north --replace --where zone=north", north, south)
+                        .checkSuccess())
+                .contains("Deleted 2 rows", "Loaded 2 rows");
+    }
+
     private Programs.Result loadFiles(String options, String... contents) throws IOException {
         List<Path> files = new ArrayList<>();
         for (String content : contents) {

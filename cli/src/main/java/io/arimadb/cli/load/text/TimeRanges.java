@@ -47,6 +47,18 @@ public final class TimeRanges {
                 && 2 * Sets.intersection(starts, ends).size() >= ends.size();
     }
 
+    /** Returns whether a column with only {@code text} may hold a range of up to an hour, or a time with an offset. */
+    public static boolean isAmbiguous(String text) {
+        Matcher matcher = CLOCK_RANGE.matcher(text);
+        if (!matcher.matches()
+                || text.contains("T")
+                || !text.endsWith(matcher.group("startClock") + "-" + matcher.group("endClock"))) {
+            return false;
+        }
+        int minutes = toMinutes(matcher.group("endClock")) - toMinutes(matcher.group("startClock"));
+        return minutes > 0 && minutes <= 60;
+    }
+
     /** Returns the start of a range in a column for which {@link #areRanges} holds. */
     public static String removeEnd(String text) {
         String start = removeSeparatedEnd(text);
@@ -72,5 +84,11 @@ public final class TimeRanges {
         // A zone after the end applies to both times, but PM in "11:00 - 12:00 PM" does not.
         String suffix = endClock.group("suffix");
         return suffix.matches("(?i)\\h*[ap]m\\b.*") ? text : start + suffix;
+    }
+
+    private static int toMinutes(String clockTime) {
+        int colonIndex = clockTime.indexOf(':');
+        return 60 * Integer.parseInt(clockTime.substring(0, colonIndex))
+                + Integer.parseInt(clockTime.substring(colonIndex + 1));
     }
 }

@@ -1,0 +1,172 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Local times and periods give one instant for each reading across clock changes. */
+class ClockChangeTest {
+    private static final String NEW_YORK = "--time-zone=America/New_York";
+    private static final Instant START = Instant.parse("2024-01-01T00:00:00Z");
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "America/New_York, 60, false, false",
+        "America/New_York, 60, true, false",
+        "Europe/London, 15, false, true",
+        "Europe/Berlin, 15, true, true",
+        "Australia/Lord_Howe, 30, false, false",
+        "America/Santiago, 30, true, false"
+    })
+    void readsYearOfLocalTimes(ZoneId zone, int stepMinutes, boolean isIntervalEnd, boolean isReversed)
+            throws Exception {
+        int rowCount = 366 * 1440 / stepMinutes;
+        List<String> lines = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+            Instant time = START.plusSeconds(60L * index * stepMinutes);
+            // The end of an interval is written with the offset that held during it.
+            lines.add(LocalDateTime.ofInstant(time, zone.getRules().getOffset(time.minusSeconds(isIntervalEnd ? 1 : 0)))
+                    + "," + index);
+        }
+        loadIntoNewTable(writeFile("time,v", isReversed ? lines.reversed() : lines), "--time-zone=" + zone)
+                .assertIsSeries("2024-01-01T00:00", stepMinutes, rowCount);
+    }
+
+    @Test
+    void resolvesEachSeriesSeparately() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (String time : List.of("00:00", "01:00", "01:00", "02:00", "03:00")) {
+            lines.addAll(List.of("2024-11-03 " + time + ",A," + lines.size() / 2, "2024-11-03 " + time + ",B,-1"));
+        }
+        assertThat(loadIntoNewTable(writeFile("time,zone,v", lines), NEW_YORK).rows())
+                .contains(
+                        "2024-11-03 05:00:00+00|A|1",
+                        "2024-11-03 05:00:00+00|B|-1",
+                        "2024-11-03 06:00:00+00|A|2",
+                        "2024-11-03 06:00:00+00|B|-1");
+    }
+
+    @Test
+    void placesSingleOccurrenceByItsNeighbors() throws Exception {
+        assertThat(loadIntoNewTable(writeTimes("2024-11-03 ", "01:00 01:30 01:30 02:00"), NEW_YORK)
+                        .rows())
+                .containsExactly(
+                        "2024-11-03 05:00:00+00|0",
+                        "2024-11-03 05:30:00+00|1",
+                        "2024-11-03 06:30:00+00|2",
+                        "2024-11-03 07:00:00+00|3");
+        LoadedFile onePass = loadIntoNewTable(writeTimes("2024-11-03 ", "01:00 02:00"), NEW_YORK);
+        onePass.assertIsSeries("2024-11-03T06:00", 60, 2);
+        assertThat(onePass.getNotice("occurs only once")).contains("--time-zone");
+    }
+
+    @Test
+    void refusesRepeatedTimeInUnorderedFile() throws Exception {
+        List<String> lines = new ArrayList<>(IntStream.range(0, 200)
+                .mapToObj(index -> LocalDateTime.parse("2024-11-01T00:00").plusHours(index) + ",1")
+                .toList());
+        lines.add("2024-11-03T01:00,2");
+        Collections.shuffle(lines, new Random(1));
+        Path file = writeFile("time,v", lines);
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
+    }
+
+    @Test
+    void refusesSkippedTimeUnlessItHasNoReading() throws Exception {
+        Path file = writeTimes("2024-03-10 ", "01:00 02:00 03:00");
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK))
+                .hasMessageContainingAll("line 3", "such as --time-zone=-05:00");
+        loadIntoNewTable(file, "--time-zone=-05:00").assertIsSeries("2024-03-10T06:00", 60, 3);
+        loadIntoNewTable(
+                        writeFile("time,v", List.of("2024-03-10 01:00,0", "2024-03-10 02:00,", "2024-03-10 03:00,1")),
+                        NEW_YORK)
+                .assertIsSeries("2024-03-10T06:00", 60, 2);
+    }
+
+    @Test
+    void readsRepeatMarker() throws Exception {
+        Path file = writeTimes("11/03/2024 ", "01:00 02:00 02:00_DST 03:00");
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--date-order=mdy"))
+                .hasMessageContainingAll("line 4", "--time-zone");
+        loadIntoNewTable(file, "--date-order=mdy", "--time-zone=America/Chicago")
+                .assertIsSeries("2024-11-03T06:00", 60, 4);
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--date-order=dmy", NEW_YORK))
+                .hasMessageContaining("clocks do not go back");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2024-11-03, 00:00_EDT 01:00_EDT 01:00_EST 02:00_EST, 2024-11-03T04:00",
+        "2024-10-27, 01:00_(CEST) 02:00_(CEST) 02:00_(CET) 03:00_(CET), 2024-10-26T23:00",
+        "2024-04-07, 01:00_AEDT 02:00_AEDT 02:00_AEST 03:00_AEST, 2024-04-06T14:00"
+    })
+    void readsZoneAbbreviations(String date, String times, String firstTime) throws Exception {
+        loadIntoNewTable(writeTimes(date + " ", times)).assertIsSeries(firstTime, 60, 4);
+    }
+
+    @Test
+    void refusesAmbiguousAbbreviationWithoutZone() throws Exception {
+        Path file = writeTimes("2024-01-31 ", "12:00_CST");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("+08:00", "-06:00", "--time-zone");
+        loadIntoNewTable(file, "--time-zone=Asia/Shanghai").assertIsSeries("2024-01-31T04:00", 60, 1);
+        loadIntoNewTable(file, "--time-zone=America/Chicago").assertIsSeries("2024-01-31T18:00", 60, 1);
+        loadIntoNewTable(writeTimes("2024-10-27 ", "01:00_BST 01:00_GMT"), "--time-zone=Europe/London")
+                .assertIsSeries("2024-10-27T00:00", 60, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2024-11-03, 01 02 02X, 3, 24, 2024-11-03T04:00",
+        "2024-11-03, 1 2A 2B, 3, 24, 2024-11-03T04:00",
+        "2024-11-03, 1 2 2, 3, 24, 2024-11-03T04:00",
+        "2024-11-03, 1 2, 3, 25, 2024-11-03T04:00",
+        "2024-03-10, 1 2, 4, 24, 2024-03-10T05:00",
+        "2024-03-10, 1 3, 4, 24, 2024-03-10T05:00",
+        "2024-03-10, 1 2, 3, 23, 2024-03-10T05:00"
+    })
+    void readsBothNumberingsOfHours(String date, String firstHours, int nextHour, int lastHour, String firstTime)
+            throws Exception {
+        String hours = IntStream.rangeClosed(nextHour, lastHour)
+                .mapToObj(hour -> " " + hour)
+                .collect(joining("", firstHours, ""));
+        Path file = writeTimes("Date,Hour,v", date + ",", hours);
+        LoadedFile loaded = loadWithAdvice(file, NEW_YORK);
+        loaded.assertIsSeries(firstTime, 60, date.equals("2024-11-03") ? 25 : 23);
+    }
+
+    private Path writeTimes(String prefix, String times) throws IOException {
+        return writeTimes("time,v", prefix, times);
+    }
+
+    /** Writes a row for each word of {@code times}, in which an underscore stands for a space. */
+    private Path writeTimes(String header, String prefix, String times) throws IOException {
+        List<String> lines = new ArrayList<>();
+        Splitter.on(' ').split(times).forEach(time -> lines.add(prefix + time.replace('_', ' ') + "," + lines.size()));
+        return writeFile(header, lines);
+    }
+
+    private Path writeFile(String header, List<String> lines) throws IOException {
+        return Files.writeString(directory.resolve("data.csv"), header + "\n" + String.join("\n", lines));
+    }
+}

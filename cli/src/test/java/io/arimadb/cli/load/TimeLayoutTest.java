@@ -1,0 +1,166 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadedFile.extractOptions;
+import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.cli.load.LoadedFile.loadIntoTable;
+import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A time column that cannot order the rows gets a message, and its advice gives the whole series. */
+class TimeLayoutTest {
+    private static final LocalDateTime START = LocalDateTime.parse("2024-01-30T00:00");
+
+    @TempDir
+    Path directory;
+
+    /** In a row format, 1$ is the start, 2$ its end, 3$ the index of the period in its day and 4$ its number from 1. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Date,Hour                   | %1$tF,%4$d                   | 60
+            Date,Hour                   | %1$tF,%3$d                   | 60
+            Date,HE                     | %1$tF,HE%4$02d               | 60
+            Datum,Nr                    | %1$td.%1$tm.%1$tY,%4$d       | 15
+            Day,Settlement Period       | %1$tF 00:00:00,%4$d          | 30
+            date,period                 | %1$tY%1$tm%1$td,%4$d         | 30
+            Date,Time                   | %1$tF,%1$tR                  | 30
+            Date,Interval               | %1$tF,%1$tR-%2$tR            | 30
+            Date,Time                   | %1$tF,%1$tH%1$tM             | 30
+            Date,Hour,Minute            | %1$tF,%1$tk,%1$tM            | 15
+            Year,Month,Day,Hour         | %1$tY,%1$tm,%1$te,%4$d       | 60
+            Published,Start             | 2024-03-01 09:00,%1$tF %1$tR | 60
+            """)
+    void adviceCompletesTheTime(String header, String rowFormat, int stepMinutes) throws Exception {
+        Path file = writeSeries(header, rowFormat, stepMinutes);
+        LoadedFile loaded = loadWithAdvice(file);
+        loaded.assertIsSeries("2024-01-30T00:00", stepMinutes, 3 * 1440 / stepMinutes);
+        assertThat(loaded.notices()).noneMatch(notice -> notice.contains("same time"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Year,Month,Day,Hour             | %1$tY,%1$tm,%1$te,%1$tk          | 60
+            site,YEAR,MONTH,DAY,HOUR,MINUTE | 7,%1$tY,%1$tm,%1$te,%1$tk,%1$tM  | 15
+            day,month,year                  | %1$te,%1$tb,%1$tY                | 1440
+            """)
+    void combinesPartsOfTimeByName(String header, String rowFormat, int stepMinutes) throws Exception {
+        Path file = writeSeries(header, rowFormat, stepMinutes);
+        LoadedFile loaded = loadIntoNewTable(file);
+        loaded.assertIsSeries("2024-01-30T00:00", stepMinutes, 3 * 1440 / stepMinutes);
+        assertThat(loaded.getNotice("combining")).contains("--date-columns");
+        assertThat(loadIntoTable(loaded.schema(), file).rows()).isEqualTo(loaded.rows());
+    }
+
+    @Test
+    void refusesYearAsTime() throws Exception {
+        Path file = writeSeries("Jahr,Monat,Tag,Stunde", "%1$tY,%1$tm,%1$te,%1$tk", 60, index -> 9 - index % 7);
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--date-columns");
+        loadIntoNewTable(
+                        writeSeries("Jahr,Monat,Tag,Stunde", "%1$tY,%1$tm,%1$te,%1$tk", 60),
+                        "--date-columns=Jahr,Monat,Tag,Stunde")
+                .assertIsSeries("2024-01-30T00:00", 60, 72);
+        Path months = writeFile("Jahr,Monat,v\n2023,11,4\n2023,12,3\n2024,1,2\n2024,2,1\n");
+        assertThatThrownBy(() -> loadIntoNewTable(months)).hasMessageContaining("--date-columns");
+    }
+
+    @Test
+    void keepsTimeColumnThatUserChose() throws Exception {
+        LoadedFile loaded = loadIntoNewTable(writeSeries("Date,Hour", "%1$tF,%4$d", 60), "--time-column=Date");
+        assertThat(loaded.rows()).hasSize(72).startsWith("2024-01-30|1|0");
+        assertThat(loaded.getNotice("24 rows have the same time")).contains("--period-column Hour");
+    }
+
+    @Test
+    void refusesToAppendPeriodsAtMidnight() throws Exception {
+        Path file = writeSeries("Date,Hour", "%1$tF,%4$d", 60);
+        TableSchema schema = loadWithAdvice(file).schema();
+        assertThatThrownBy(() -> loadIntoTable(schema, file)).hasMessageContaining("--period-column Hour");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            site,year,month,day | 7,%1$tY,%1$tm,%1$te | h%4$d      | 60
+            Date                | %1$tF               | %4$d       | 30
+            Date                | %1$tF               | Hour %3$d  | 60
+            Meter,Date          | M1,%1$tF            | %2$tR      | 15
+            """)
+    void adviceUnpivotsOneRowPerDay(String header, String dayFormat, String nameFormat, int stepMinutes)
+            throws Exception {
+        int periodCount = 1440 / stepMinutes;
+        StringBuilder content = new StringBuilder(header);
+        IntStream.range(0, periodCount)
+                .forEach(index -> content.append(',').append(formatPeriod(nameFormat, index, stepMinutes)));
+        for (int index = 0; index < 3 * periodCount; index++) {
+            content.append(index % periodCount == 0 ? "\n" + formatPeriod(dayFormat, index, stepMinutes) : "")
+                    .append(',')
+                    .append(index);
+        }
+        loadWithAdvice(writeFile(content)).assertIsSeries("2024-01-30T00:00", stepMinutes, 3 * periodCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 24, North East, West", "false, 30000, North East, West", "false, 24, 1, 2"})
+    void adviceLoadsOneSeries(boolean isInterleaved, int rowCount, String firstZone, String secondZone)
+            throws Exception {
+        StringBuilder content = new StringBuilder("time,zone,v\n");
+        for (int line = 0; line < 2 * rowCount; line++) {
+            int index = isInterleaved ? line / 2 : line % rowCount;
+            boolean isSecondZone = isInterleaved ? line % 2 == 0 : line < rowCount;
+            content.append("%s,%s,%d\n"
+                    .formatted(
+                            START.plusHours(index),
+                            isSecondZone ? secondZone : firstZone,
+                            isSecondZone ? -1 - index : index));
+        }
+        Path file = writeFile(content);
+        LoadedFile allZones = loadIntoNewTable(file);
+        assertThat(allZones.rows()).hasSize(2 * rowCount);
+        LoadedFile oneZone = loadIntoNewTable(file, extractOptions(allZones.getNotice("\"zone\" separates"), " pass "));
+        oneZone.assertIsSeries("2024-01-30T00:00", 60, rowCount);
+        assertThat(oneZone.notices()).isEmpty();
+    }
+
+    @Test
+    void reportsGuessedIntegerTime() throws Exception {
+        LoadedFile loaded = loadIntoNewTable(writeFile("site,step,v\n7,1,5\n7,2,4\n"));
+        assertThat(loaded.schema().getTimeColumn().name()).isEqualTo("step");
+        assertThat(loaded.getNotice("using these integers")).contains("--time-column");
+    }
+
+    private Path writeSeries(String header, String rowFormat, int stepMinutes) throws IOException {
+        return writeSeries(header, rowFormat, stepMinutes, index -> index);
+    }
+
+    /** Writes three days. */
+    private Path writeSeries(String header, String rowFormat, int stepMinutes, IntFunction<Integer> valueFunction)
+            throws IOException {
+        return writeFile(IntStream.range(0, 3 * 1440 / stepMinutes)
+                .mapToObj(
+                        index -> formatPeriod(rowFormat, index, stepMinutes) + "," + valueFunction.apply(index) + "\n")
+                .collect(joining("", header + ",v\n", "")));
+    }
+
+    private static String formatPeriod(String format, int index, int stepMinutes) {
+        LocalDateTime start = START.plusMinutes((long) index * stepMinutes);
+        int periodIndex = index % (1440 / stepMinutes);
+        return String.format(Locale.US, format, start, start.plusMinutes(stepMinutes), periodIndex, periodIndex + 1);
+    }
+
+    private Path writeFile(CharSequence content) throws IOException {
+        return Files.writeString(directory.resolve("data.csv"), content);
+    }
+}

@@ -1,0 +1,119 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WorkbookTest {
+    private static final LocalDateTime START = LocalDateTime.parse("2024-01-31T00:00");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsRowsBetweenTitleAndFooter() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            workbook.newWorksheet("Empty");
+            Worksheet sheet = workbook.newWorksheet("Load");
+            sheet.value(0, 0, "Load report");
+            writeRow(sheet, 2, "time", "v");
+            double serialDate = 45_322;
+            for (int index = 0; index < 2500; index++) {
+                sheet.value(3 + index, 0, serialDate);
+                sheet.style(3 + index, 0).format("dd/mm/yyyy hh:mm").set();
+                sheet.value(3 + index, 1, index);
+                sheet.style(3 + index, 1).format("[Red]0.0 \"kWh/day\"").set();
+                serialDate += 0.0208333333;
+            }
+            sheet.value(2504, 0, "Provisional");
+        });
+        LoadedFile loaded = loadIntoNewTable(file);
+        loaded.assertIsSeries("2024-01-31T00:00", 30, 2500);
+        assertThat(loaded.getNotice("footer")).contains("sheet \"Load\", row 2505");
+    }
+
+    @Test
+    void readsStoredValuesOfEachType() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 0, "Date", "Time", "v", "flag");
+            for (int row = 1; row <= 2; row++) {
+                sheet.value(row, 0, START.toLocalDate());
+                sheet.style(row, 0).format("mm-dd-yy").set();
+                sheet.value(row, 1, row / 2.0);
+                sheet.style(row, 1).format("[h]:mm").set();
+            }
+            sheet.value(1, 2, 1.024);
+            sheet.value(1, 3, true);
+            sheet.value(2, 2, 872);
+        });
+        assertThat(loadWithAdvice(file).rows())
+                .containsExactly("2024-01-31 12:00:00|12:00|1.024|t", "2024-02-01 00:00:00|24:00|872|NULL");
+    }
+
+    @Test
+    void requiresChoiceAmongSheets() throws Exception {
+        Path file = writeWorkbook(workbook -> List.of("North", "South").forEach(name -> {
+            Worksheet sheet = workbook.newWorksheet(name);
+            writeRow(sheet, 0, "time", "zone");
+            writeRow(sheet, 1, "2024-01-31", name);
+        }));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("[North, South]", "--sheet");
+        assertThat(loadIntoNewTable(file, "--sheet=South").rows()).containsExactly("2024-01-31|South");
+    }
+
+    @Test
+    void refusesFormulaWithoutResult() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 0, "ts", "v");
+            writeRow(sheet, 1, "1", "2");
+            writeRow(sheet, 2, "2");
+            sheet.formula(2, 1, "B2*2");
+        });
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("row 3", "=B2*2");
+    }
+
+    @Test
+    void refusesOtherArchiveAndTruncatedWorkbook() throws Exception {
+        Path archive = directory.resolve("data.zip");
+        try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive))) {
+            output.putNextEntry(new ZipEntry("data.csv"));
+        }
+        assertThatThrownBy(() -> loadIntoNewTable(archive)).hasMessageContaining("is a ZIP archive");
+        Path file = writeWorkbook(workbook -> writeRow(workbook.newWorksheet("Load"), 0, "1", "2"));
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1000));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("cannot read " + file);
+    }
+
+    private static void writeRow(Worksheet sheet, int row, String... cells) {
+        for (int column = 0; column < cells.length; column++) {
+            sheet.value(row, column, cells[column]);
+        }
+    }
+
+    private Path writeWorkbook(Consumer<Workbook> writer) throws IOException {
+        Path file = directory.resolve("data.xlsx");
+        try (OutputStream output = Files.newOutputStream(file);
+                Workbook workbook = new Workbook(output, "test", "1.0")) {
+            writer.accept(workbook);
+        }
+        return file;
+    }
+}
