@@ -9,6 +9,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +76,13 @@ final class ClockChangeResolver {
                         .add(row);
             }
         }
+        boolean hasIntervalEnds = groups.entrySet().stream()
+                .anyMatch(group -> showsIntervalEnds(group.getKey().transition, group.getValue()));
         groups.forEach((change, group) -> {
             if (change.transition.isGap()) {
                 resolveGap(change.transition, group);
             } else {
-                resolveOverlap(change.transition, group);
+                resolveOverlap(change.transition, group, hasIntervalEnds);
             }
         });
     }
@@ -108,7 +111,7 @@ final class ClockChangeResolver {
         }
     }
 
-    private void resolveOverlap(ZoneOffsetTransition transition, List<DeferredRow> rows) {
+    private void resolveOverlap(ZoneOffsetTransition transition, List<DeferredRow> rows, boolean hasIntervalEnds) {
         Map<LocalDateTime, List<DeferredRow>> rowsByTime = rows.stream().collect(groupingBy(DeferredRow::localTime));
         int secondPassIndex = findSecondPass(rows);
         for (int index = 0; index < rows.size(); index++) {
@@ -124,6 +127,8 @@ final class ClockChangeResolver {
                 isSecond = row.isRepeat();
             } else if (occurrences.size() == 2) {
                 isSecond = isSecondByOrder(row, occurrences);
+            } else if (hasIntervalEnds && row.localTime().equals(transition.getDateTimeAfter())) {
+                isSecond = false;
             } else if (secondPassIndex < 0) {
                 isSecond = assumeSecond(row, transition);
             } else {
@@ -157,6 +162,13 @@ final class ClockChangeResolver {
                             + " occurs only once, and is read as the second; if the file ignores clock changes, pass its offset with --time-zone");
         }
         return true;
+    }
+
+    private static boolean showsIntervalEnds(ZoneOffsetTransition transition, List<DeferredRow> rows) {
+        List<LocalDateTime> times = rows.stream().map(DeferredRow::localTime).toList();
+        return transition.isOverlap()
+                && Collections.frequency(times, transition.getDateTimeBefore()) == 2
+                && Collections.frequency(times, transition.getDateTimeAfter()) < 2;
     }
 
     /** Returns the index of the first row that is marked as a repeat or does not advance the clock, or -1. */

@@ -198,6 +198,7 @@ final class TimeColumnCheck {
     }
 
     private static String formatPeriodOptions(String minutes, int firstPeriod) {
-        return " --period-minutes " + minutes + (firstPeriod == 0 ? " --first-period 0" : "");
+        return " --period-minutes " + minutes + (firstPeriod == 0 ? " --first-period 0" : "")
+                + " (and --time-zone, if the days have clock changes)";
     }
 }

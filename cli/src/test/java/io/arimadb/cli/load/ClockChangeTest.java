@@ -1,6 +1,7 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -79,6 +80,14 @@ class ClockChangeTest {
         LoadedFile onePass = loadIntoNewTable(writeTimes("2024-11-03 ", "01:00 02:00"), NEW_YORK);
         onePass.assertIsSeries("2024-11-03T06:00", 60, 2);
         assertThat(onePass.getNotice("occurs only once")).contains("--time-zone");
+    }
+
+    @Test
+    void appliesIntervalEndsOfOneYearToAnother() throws Exception {
+        Path file =
+                writeTimes("", "2023-11-05_01:00 2023-11-05_03:00 2024-11-03_01:00 2024-11-03_02:00 2024-11-03_02:00");
+        assertThat(loadIntoNewTable(file, NEW_YORK).rows())
+                .contains("2023-11-05 05:00:00+00|0", "2024-11-03 05:00:00+00|2");
     }
 
     @Test

@@ -61,7 +61,7 @@ class LoadCommandTest {
         String content = "Date,Hour,v\n2024-01-31,1,5\n2024-01-31,2,6\n";
         Programs.Result result = loadFiles("--table load_periods", content);
         assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.stderr()).contains("pass --period-column Hour --period-minutes 60.");
+        assertThat(result.stderr()).contains("pass --period-column Hour --period-minutes 60");
         assertThat(loadFiles("--table load_periods --period-column Hour --period-minutes 60", content)
                         .checkSuccess())
                 .contains("CREATE TABLE", "Loaded 2 rows");
