@@ -9,9 +9,12 @@ import io.arimadb.model.optimizer.RoundingCheck;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Minimizes the sum of squares on the rows from a given start. The result is a function of its arguments alone. */
+/**
+ * Minimizes the sum of squares on the rows from a given start: in doubles while their rounding error is negligible, then in
+ * compensated arithmetic. The result is a function of the arguments alone.
+ */
 public final class RowIteration {
-    private static final int MAX_STEP_COUNT = 1000;
+    public static final int MAX_STEP_COUNT = 1000;
 
     /** Supplies Hessians that cost less than those of the rows. */
     public interface HessianSource {
@@ -26,7 +29,7 @@ public final class RowIteration {
      *
      * @param sumOfSquares the expansion in coefficients at {@code coefficients}
      * @param lastResiduals the last {@link Order#getMaLag} residuals, oldest first
-     * @param converged whether the point is a minimum, and rounding error did not determine it
+     * @param converged whether the point is a minimum
      */
     public record Result(
             double[] point,
@@ -51,18 +54,35 @@ public final class RowIteration {
             double[] startPoint,
             HessianSource hessians,
             FitListener listener) {
+        return minimize(objectiveFactory, rowCount, transform, startPoint, hessians, listener, MAX_STEP_COUNT);
+    }
+
+    /** Takes at most {@code maxStepCount} steps. */
+    public static Result minimize(
+            Function<PassListener, Objective> objectiveFactory,
+            long rowCount,
+            ParameterTransform transform,
+            double[] startPoint,
+            HessianSource hessians,
+            FitListener listener,
+            int maxStepCount) {
         RowObjective objective = new RowObjective(objectiveFactory, hessians, listener);
-        NewtonOptimizer.Result minimum = NewtonOptimizer.minimize(objective, transform, startPoint, MAX_STEP_COUNT);
-        boolean converged = minimum.converged()
-                && RoundingCheck.isReproducible(
-                        objective, transform, minimum, rowCount, objective.getBoundaryMismatch());
+        RoundingCheck check = new RoundingCheck(transform, rowCount, objective::getBoundaryMismatch);
+        NewtonOptimizer.Result minimum =
+                NewtonOptimizer.minimize(objective, transform, startPoint, maxStepCount, check);
+        int stepCount = minimum.stepCount();
+        if (!minimum.converged() && stepCount < maxStepCount) {
+            objective.enableCompensation();
+            minimum = NewtonOptimizer.minimize(objective, transform, minimum.point(), maxStepCount - stepCount);
+            stepCount += minimum.stepCount();
+        }
         return new Result(
                 minimum.point(),
                 minimum.coefficients(),
                 minimum.sumOfSquares(),
                 objective.getLastResiduals(),
-                minimum.stepCount(),
+                stepCount,
                 objective.getPassCount(),
-                converged);
+                minimum.converged());
     }
 }

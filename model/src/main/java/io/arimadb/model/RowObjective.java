@@ -5,9 +5,11 @@ import io.arimadb.model.iteration.Evaluation;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.optimizer.NewtonOptimizer;
 import io.arimadb.model.optimizer.Quadratic;
 import java.util.function.Function;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * The function that the optimizer minimizes on the rows. SSE and gradient always come from the rows; the Hessian, which
@@ -17,8 +19,12 @@ final class RowObjective implements NewtonOptimizer.Function {
     /** A fit that has not converged after this many evaluations no longer relies on the summary. */
     private static final int MAX_SUMMARY_HESSIAN_COUNT = 3;
 
+    /** The rounding error of {@code ln(SSE) / 2} in compensated arithmetic, with that of the optimizer's coordinates. */
+    private static final double COMPENSATED_ERROR = 1e-20;
+
     private final Objective rows;
     private final HessianSource hessians;
+    private Precision precision = Precision.DOUBLE;
     private int evaluationCount;
     private int passCount;
     private double[] latestResiduals = {};
@@ -34,15 +40,26 @@ final class RowObjective implements NewtonOptimizer.Function {
         });
     }
 
+    /** Makes all further evaluations use compensated arithmetic, and the Hessian of the rows. */
+    void enableCompensation() {
+        precision = Precision.COMPENSATED;
+    }
+
     @Override
     public Quadratic evaluate(double[] coefficients) {
-        double[][] hessian = evaluationCount < MAX_SUMMARY_HESSIAN_COUNT ? hessians.findHessian(coefficients) : null;
-        Evaluation evaluation =
-                rows.evaluate(coefficients, hessian == null ? DerivativeOrder.HESSIAN : DerivativeOrder.GRADIENT);
-        evaluationCount++;
-        latestResiduals = evaluation.lastResiduals();
-        latestMismatch = evaluation.boundaryMismatch();
-        return new Quadratic(evaluation.sse(), evaluation.gradient(), hessian == null ? evaluation.hessian() : hessian);
+        return evaluateRows(DoubleDoubles.fromDoubles(coefficients));
+    }
+
+    @Override
+    public Quadratic evaluatePrecisely(DD[] coefficients) {
+        return precision == Precision.DOUBLE
+                ? NewtonOptimizer.Function.super.evaluatePrecisely(coefficients)
+                : evaluateRows(coefficients);
+    }
+
+    @Override
+    public double getRelativeError() {
+        return precision == Precision.DOUBLE ? NewtonOptimizer.SUMMATION_ERROR : COMPENSATED_ERROR;
     }
 
     @Override
@@ -56,13 +73,32 @@ final class RowObjective implements NewtonOptimizer.Function {
         return acceptedResiduals;
     }
 
-    /** Returns {@link Evaluation#boundaryMismatch} at the optimizer's current point. */
+    /**
+     * Returns the larger {@link Evaluation#boundaryMismatch} of the optimizer's current point and of its latest trial, which
+     * that mismatch may have caused it to reject.
+     */
     double getBoundaryMismatch() {
-        return acceptedMismatch;
+        return Double.isNaN(latestMismatch) ? acceptedMismatch : Math.max(acceptedMismatch, latestMismatch);
     }
 
     /** The sequential objective reports no passes: it takes one per evaluation. */
     int getPassCount() {
         return Math.max(passCount, evaluationCount);
+    }
+
+    /** Returns an SSE of NaN, which the optimizer never accepts, if the boundary states do not converge. */
+    private Quadratic evaluateRows(DD[] coefficients) {
+        double[][] hessian = precision == Precision.DOUBLE && evaluationCount < MAX_SUMMARY_HESSIAN_COUNT
+                ? hessians.findHessian(DoubleDoubles.getHighParts(coefficients))
+                : null;
+        Evaluation evaluation = rows.evaluate(
+                coefficients, hessian == null ? DerivativeOrder.HESSIAN : DerivativeOrder.GRADIENT, precision);
+        evaluationCount++;
+        latestResiduals = evaluation.lastResiduals();
+        latestMismatch = evaluation.boundaryMismatch();
+        return new Quadratic(
+                Double.isInfinite(latestMismatch) ? DD.of(Double.NaN) : evaluation.preciseSse(),
+                evaluation.preciseGradient(),
+                hessian == null ? evaluation.preciseHessian() : DoubleDoubles.fromDoubles(hessian));
     }
 }

@@ -8,8 +8,6 @@ import static io.arimadb.model.TestSeries.simulateArma;
 import static io.arimadb.model.TestSeries.simulateArma22;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,27 +19,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoundingErrorTest {
     private static final int ROW_COUNT = 100_000;
 
-    /** Without the rounding check, each case completes with an error above the tolerance. */
+    /** In doubles, each case ends with an error above the tolerance. */
     @ParameterizedTest
     @CsvSource({"100000, 5, 200", "300000, 7, 7"})
-    void agreesOrFailsWhenMismatchDominatesTheNewtonStep(int rowCount, long seed, int chunkCount) {
-        double[] values = simulateNoiseFromZero(rowCount, seed);
-        FittedModel sequential = fitSequential(values, "(2,2,3)");
-        try {
-            FittedModel chunked = fitChunked(values, "(2,2,3)", FitOptions.DEFAULT, chunkCount);
-            assertRelativelyClose("coefficients", chunked.coefficients(), sequential.coefficients(), TOLERANCE);
-        } catch (ArimadbException e) {
-            assertThat(e.getCode()).isEqualTo(ErrorCode.NOT_CONVERGED);
-        }
+    void agreesWhenMismatchDominatesTheNewtonStep(int rowCount, long seed, int chunkCount) {
+        assertFitsAgree(simulateNoiseFromZero(rowCount, seed), "(2,2,3)", chunkCount);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"(1,2,2)", "(0,3,3)", "(0,1,1)(0,1,1)[12]"})
     void completesOnRepeatedUnitRoots(String order) {
-        double[] values = simulateNoiseFromZero(ROW_COUNT, 1);
-        FittedModel chunked = fitChunked(values, order, FitOptions.DEFAULT, 200);
-        assertRelativelyClose(
-                order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
+        assertFitsAgree(simulateNoiseFromZero(ROW_COUNT, 1), order, 200);
     }
 
     @Test
@@ -54,6 +42,12 @@ class RoundingErrorTest {
     void addsNoPassAtASimpleUnitRoot() {
         FittedModel model = fitChunked(simulateNoiseFromZero(ROW_COUNT, 2), "(0,1,1)", FitOptions.DEFAULT, 200);
         assertThat(model.passCount()).isLessThanOrEqualTo(2 * (model.iterationCount() + 1));
+    }
+
+    private static void assertFitsAgree(double[] values, String order, int chunkCount) {
+        FittedModel chunked = fitChunked(values, order, FitOptions.DEFAULT, chunkCount);
+        assertRelativelyClose(
+                order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
     }
 
     /** Zero conditioning rows put the minimum of an over-differenced order on the invertibility bound. */

@@ -2,6 +2,7 @@ package io.arimadb.model.iteration;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
@@ -9,6 +10,7 @@ import io.arimadb.model.kernel.BoundaryScan;
 import io.arimadb.model.kernel.CorrectionProgress;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Mismatch;
+import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
@@ -17,16 +19,17 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * The lagged iteration. All chunks run at once, each from the state that its predecessor ended with in the previous pass.
- * An evaluation returns only the sums of a pass whose start states were checked against the true ones, so it equals
- * {@link SequentialObjective} up to rounding. Not thread-safe: one instance serves one fit.
+ * An evaluation returns the sums of a pass whose start states were checked against the true ones, so it equals
+ * {@link SequentialObjective} up to the mismatch that it reports. Not thread-safe: one instance serves one fit.
  */
 public final class ChunkedObjective implements Objective {
     /** Workers cache histories of this length for every chunk of a series. */
@@ -38,18 +41,28 @@ public final class ChunkedObjective implements Objective {
     /** The coordinator holds a few copies of the states of all chunks. */
     private static final long MAX_STATE_BYTES = 256L << 20;
 
-    /** A pass that started from the true states, up to a relative {@code mismatch}. */
-    private record SettledPass(
-            RecurrenceTask task, List<double[]> chunkInputs, double[] sums, double[] endState, double mismatch) {}
+    /** Residuals whose states have a larger relative mismatch in doubles are computed in compensated arithmetic. */
+    private static final double MAX_RESIDUAL_MISMATCH = 1e-8;
 
-    private record ScannedPass(List<double[]> chunkInputs, TaskResult result, BoundaryScan scan) {}
+    /** The last pass of an evaluation. It started from the true states up to {@link Evaluation#boundaryMismatch}. */
+    private record CheckedPass(
+            RecurrenceTask task, List<double[]> chunkInputs, DD[] sums, double[] endState, double mismatch) {}
+
+    private record ScannedPass(
+            List<double[]> chunkInputs,
+            TaskResult result,
+            List<double[]> endStates,
+            BoundaryScan scan,
+            boolean isConverged) {}
+
+    private record StateLayout(DerivativeOrder derivativeOrder, Precision precision) {}
 
     private final ChunkedSeries series;
     private final Order order;
     private final FitOptions options;
     private final PassListener listener;
-    /** The start states of the latest evaluation. Their layout depends on the derivative order. */
-    private final Map<DerivativeOrder, List<double[]>> laggedStates = new EnumMap<>(DerivativeOrder.class);
+    /** The start states of the latest evaluation with each layout. */
+    private final Map<StateLayout, List<double[]>> laggedStates = new HashMap<>();
 
     public ChunkedObjective(ChunkedSeries series, Order order, FitOptions options, PassListener listener) {
         this.series = series;
@@ -58,64 +71,80 @@ public final class ChunkedObjective implements Objective {
         this.listener = listener;
     }
 
-    /**
-     * {@inheritDoc}
-     *
-     * @throws ArimadbException with {@link ErrorCode#NOT_CONVERGED} if the boundary states do not settle
-     */
     @Override
-    public Evaluation evaluate(double[] coefficients, DerivativeOrder derivativeOrder) {
-        RecurrenceTask task = createTask(coefficients, derivativeOrder);
-        SettledPass pass = settleStates(task, laggedStates.getOrDefault(derivativeOrder, List.of()));
-        laggedStates.put(derivativeOrder, Double.isFinite(pass.sums()[0]) ? pass.chunkInputs() : List.of());
+    public Evaluation evaluate(DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
+        RecurrenceTask task = createTask(coefficients, derivativeOrder, precision);
+        StateLayout layout = new StateLayout(derivativeOrder, precision);
+        CheckedPass pass = convergeStates(task, laggedStates.getOrDefault(layout, List.of()));
+        laggedStates.put(layout, pass.sums()[0].isFinite() ? pass.chunkInputs() : List.of());
         double[] lastResiduals = task.recurrence().getLastResiduals(pass.endState());
         return Evaluation.fromSums(pass.sums(), coefficients.length, derivativeOrder, lastResiduals, pass.mismatch());
     }
 
     ResidualPlan planResiduals(double[] coefficients) {
-        SettledPass pass = settleStates(createTask(coefficients, DerivativeOrder.VALUE), List.of());
+        DD[] numbers = DoubleDoubles.fromDoubles(coefficients);
+        CheckedPass pass = convergeStates(createTask(numbers, DerivativeOrder.VALUE, Precision.DOUBLE), List.of());
+        if (pass.mismatch() > MAX_RESIDUAL_MISMATCH) {
+            pass = convergeStates(createTask(numbers, DerivativeOrder.VALUE, Precision.COMPENSATED), List.of());
+        }
+        if (pass.mismatch() > MAX_RESIDUAL_MISMATCH) {
+            throw new ArimadbException(
+                    ErrorCode.NOT_CONVERGED,
+                    "the boundary states of order " + order + " did not converge: repeated MA roots near the unit"
+                            + " circle amplify rounding errors; reduce d or q");
+        }
         return new ResidualPlan(pass.task().withOutput(Output.RESIDUALS).toChunkTask(), pass.chunkInputs());
     }
 
-    private RecurrenceTask createTask(double[] coefficients, DerivativeOrder derivativeOrder) {
-        Recurrence recurrence = new Recurrence(order, coefficients, derivativeOrder);
+    private RecurrenceTask createTask(DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
+        Recurrence recurrence = new Recurrence(order, coefficients, derivativeOrder, precision);
         Seeding seeding = options.seedStates() ? Seeding.LANES : Seeding.NONE;
         return RecurrenceTask.of(recurrence, series.getRowCount(), seeding);
     }
 
-    private SettledPass settleStates(RecurrenceTask task, List<double[]> initialStates) {
+    private CheckedPass convergeStates(RecurrenceTask task, List<double[]> initialStates) {
         RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
         int maxHistoryLength = Math.max(CACHED_HISTORY_LENGTH, MAX_TRANSFERRED_HISTORY_LENGTH / series.getChunkCount());
-        if (options.seedStates() && seededTask.getHistoryLength() <= maxHistoryLength) {
-            Optional<SettledPass> seededPass = runSeededPass(seededTask);
+        if (options.seedStates()
+                && task.recurrence().getPrecision() == Precision.DOUBLE
+                && seededTask.getHistoryLength() <= maxHistoryLength) {
+            Optional<CheckedPass> seededPass = runSeededPass(seededTask);
             if (seededPass.isPresent()) {
                 return seededPass.get();
             }
         }
         checkStateSize(task);
         ScannedPass pass = options.lagging() == Lagging.PLAIN
-                ? settleByLagging(task, initialStates)
-                : settleByCorrection(task, initialStates);
-        checkLanes(task, pass.result());
-        double mismatch = pass.scan().mismatch().relative()
-                + task.getLaneMismatch(pass.result().sums());
-        return new SettledPass(
-                task, pass.chunkInputs(), pass.result().sums(), pass.scan().endState(), mismatch);
+                ? convergeByLagging(task, initialStates)
+                : convergeByCorrection(task, initialStates);
+        double mismatch = pass.isConverged() && areLanesConverged(task, pass.result())
+                ? pass.scan().mismatch().relative()
+                        + task.getLaneMismatch(pass.result().sums())
+                : Double.POSITIVE_INFINITY;
+        return new CheckedPass(
+                task,
+                pass.chunkInputs(),
+                task.getSums(pass.result()),
+                pass.scan().endState(),
+                mismatch);
     }
 
     /** Returns the pass, unless its boundary check fails. */
-    private Optional<SettledPass> runSeededPass(RecurrenceTask task) {
+    private Optional<CheckedPass> runSeededPass(RecurrenceTask task) {
         TaskResult result = series.runTask(task.toChunkTask(), List.of());
         Mismatch mismatch = task.measureSeedMismatch(result.sums());
         listener.onPass(result.sums()[0], mismatch.relative());
-        checkLanes(task, result);
-        return mismatch.exceedsTolerance()
+        return mismatch.exceedsTolerance() || !areLanesConverged(task, result)
                 ? Optional.empty()
-                : Optional.of(new SettledPass(
-                        task, List.of(), result.sums(), result.chunkOutputs().getLast(), 0));
+                : Optional.of(new CheckedPass(
+                        task,
+                        List.of(),
+                        task.getSums(result),
+                        result.chunkOutputs().getLast(),
+                        0));
     }
 
-    private ScannedPass settleByCorrection(RecurrenceTask task, List<double[]> initialStates) {
+    private ScannedPass convergeByCorrection(RecurrenceTask task, List<double[]> initialStates) {
         // The first chunk starts from the true state, and no chunk starts from the end state of the last one.
         int minRowCount = IntStream.range(1, series.getChunkCount() - 1)
                 .map(series::getChunkRowCount)
@@ -128,12 +157,9 @@ public final class ChunkedObjective implements Objective {
         while (true) {
             ScannedPass pass = runPass(computesSums ? task : task.withOutput(Output.END_STATE), states);
             progress.recordPass(pass.scan().mismatch());
-            if (computesSums && progress.isSettled()) {
-                return pass;
-            }
-            if (progress.isExhausted()) {
-                throw createUnsettledException("the mismatch between chunks remains "
-                        + pass.scan().mismatch().relative());
+            if (computesSums && (progress.isConverged() || progress.isExhausted())) {
+                return new ScannedPass(
+                        pass.chunkInputs(), pass.result(), pass.endStates(), pass.scan(), progress.isConverged());
             }
             states = pass.scan().startStates();
             computesSums = true;
@@ -141,10 +167,10 @@ public final class ChunkedObjective implements Objective {
     }
 
     /** Terminates because pass {@code n} gives chunk {@code n} its true state, exactly. The scan only measures. */
-    private ScannedPass settleByLagging(RecurrenceTask task, List<double[]> initialStates) {
+    private ScannedPass convergeByLagging(RecurrenceTask task, List<double[]> initialStates) {
         ScannedPass pass = runPass(task, initialStates);
         while (pass.scan().mismatch().exceedsTolerance()) {
-            List<double[]> states = new ArrayList<>(pass.result().chunkOutputs());
+            List<double[]> states = new ArrayList<>(pass.endStates());
             states.removeLast();
             states.addFirst(new double[0]);
             pass = runPass(task, states);
@@ -156,19 +182,20 @@ public final class ChunkedObjective implements Objective {
         TaskResult result = series.runTask(task.toChunkTask(), chunkInputs);
         List<double[]> assumedStates =
                 chunkInputs.isEmpty() ? Collections.nCopies(series.getChunkCount(), new double[0]) : chunkInputs;
-        BoundaryScan scan =
-                BoundaryScan.scanStates(task, series::getChunkRowCount, assumedStates, result.chunkOutputs());
+        List<double[]> endStates = task.getEndStates(result);
+        BoundaryScan scan = BoundaryScan.scanStates(task, series::getChunkRowCount, assumedStates, endStates);
         listener.onPass(
                 task.output() == Output.SUMS ? result.sums()[0] : Double.NaN,
                 scan.mismatch().relative());
-        return new ScannedPass(chunkInputs, result, scan);
+        return new ScannedPass(
+                chunkInputs, result, endStates, scan, !scan.mismatch().exceedsTolerance());
     }
 
     private void checkStateSize(RecurrenceTask task) {
         long stateBytes = 0;
         long firstRowIndex = 0;
         for (int chunk = 0; chunk < series.getChunkCount(); chunk++) {
-            stateBytes += (long) task.getStateLength(firstRowIndex) * Double.BYTES;
+            stateBytes += (long) task.getChunkOutputLength(firstRowIndex) * Double.BYTES;
             firstRowIndex += series.getChunkRowCount(chunk);
         }
         if (stateBytes > MAX_STATE_BYTES) {
@@ -180,17 +207,8 @@ public final class ChunkedObjective implements Objective {
         }
     }
 
-    private void checkLanes(RecurrenceTask task, TaskResult result) {
-        int unsettledCount = task.getUnsettledChunkCount(result.sums());
-        if (unsettledCount > 0 && Double.isFinite(result.sums()[0])) {
-            throw createUnsettledException("the lanes of " + unsettledCount + " chunks remain mismatched");
-        }
-    }
-
-    private ArimadbException createUnsettledException(String detail) {
-        return new ArimadbException(
-                ErrorCode.NOT_CONVERGED,
-                "the boundary states of order " + order + " did not settle (" + detail
-                        + "): repeated MA roots near the unit circle amplify rounding errors; reduce d or q");
+    /** Lanes that overflowed count as converged, since the sums show the overflow. */
+    private static boolean areLanesConverged(RecurrenceTask task, TaskResult result) {
+        return task.getUnconvergedChunkCount(result.sums()) == 0 || !Double.isFinite(result.sums()[0]);
     }
 }

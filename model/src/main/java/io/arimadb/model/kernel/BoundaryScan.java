@@ -36,6 +36,8 @@ public record BoundaryScan(List<double[]> startStates, double[] endState, Mismat
             List<double[]> endStates,
             StateTransfer transfer) {
         List<StateBlock> blocks = task.recurrence().getGraphs().exact().stateBlocks();
+        Precision precision = task.recurrence().getPrecision();
+        int width = precision.getWidth();
         double[] differences = new double[blocks.size()];
         double[] magnitudes = new double[blocks.size()];
         List<double[]> startStates = new ArrayList<>();
@@ -43,30 +45,23 @@ public record BoundaryScan(List<double[]> startStates, double[] endState, Mismat
         for (int range = 0; range < endStates.size(); range++) {
             double[] endState = endStates.get(range).clone();
             startStates.add(Arrays.copyOf(state, endState.length));
-            double[] change = subtractState(startStates.getLast(), assumedStates.get(range));
+            double[] change = startStates.getLast().clone();
+            precision.addNumbers(assumedStates.get(range), -1, change);
             transfer.correctEndState(task, change, rowCounts.applyAsInt(range), endState);
-            for (int i = 0; i < blocks.size() && blocks.get(i).offset() < endState.length; i++) {
+            for (int i = 0; i < blocks.size() && blocks.get(i).offset() * width < endState.length; i++) {
                 StateBlock block = blocks.get(i);
-                differences[i] = Math.max(differences[i], computeMaxNorm(change, block));
-                magnitudes[i] = Math.max(magnitudes[i], computeMaxNorm(endState, block));
+                differences[i] = Math.max(differences[i], computeMaxNorm(change, block, width));
+                magnitudes[i] = Math.max(magnitudes[i], computeMaxNorm(endState, block, width));
             }
             state = endState;
         }
         return new BoundaryScan(startStates, state, Mismatch.of(task, differences, magnitudes));
     }
 
-    private static double[] subtractState(double[] state, double[] assumedState) {
-        double[] change = state.clone();
-        for (int i = 0; i < Math.min(state.length, assumedState.length); i++) {
-            change[i] -= assumedState[i];
-        }
-        return change;
-    }
-
-    private static double computeMaxNorm(double[] state, StateBlock block) {
+    private static double computeMaxNorm(double[] state, StateBlock block, int width) {
         double norm = 0;
         for (int i = 0; i < block.length(); i++) {
-            norm = Math.max(norm, Math.abs(state[block.offset() + i]));
+            norm = Math.max(norm, Math.abs(state[(block.offset() + i) * width]));
         }
         return norm;
     }

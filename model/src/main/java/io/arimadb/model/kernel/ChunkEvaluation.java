@@ -3,6 +3,7 @@ package io.arimadb.model.kernel;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.common.Blocking;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
@@ -10,8 +11,10 @@ import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link RecurrenceTask} on one chunk: its lanes on the vector kernel, then the remaining rows as one lane. */
@@ -35,16 +38,16 @@ public final class ChunkEvaluation {
         firstRowIndex = input.firstRowIndex();
         graph = task.selectGraph(firstRowIndex);
         Order order = task.recurrence().getShape().order();
-        List<Integer> differenceLags = task.recurrence().getDifferenceLags();
+        DifferencedRows.Format format = task.recurrence().getRowFormat();
         long seriesFirstRow = order.getConditioningRowCount() - firstRowIndex;
         firstRow = Math.clamp(seriesFirstRow, 0, rows.getRowCount());
-        rowSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.createSingleLane(differenceLags));
+        rowSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.createSingleLane(format));
         startState = task.seeding() == Seeding.CHUNKS
                 ? seedStartState(rowSweep, graph, Math.clamp(seriesFirstRow, -task.decayLength(), 0))
                 : input.chunkInput();
         // Lanes shorter than their state cost more in boundaries than they save.
         if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + order.getMaLag()) {
-            Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(differenceLags));
+            Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format));
             lanes = new LaneIteration(task, graph, laneSweep, rows.getLaneLength(), firstRow, startState);
         } else {
             lanes = null;
@@ -53,7 +56,7 @@ public final class ChunkEvaluation {
 
     /** Returns the results of tasks whose output is the sums or the end state. They share one read of the chunk. */
     public static List<TaskResult> evaluateTasks(ChunkValues values, List<TaskInput> inputs, KernelKind kernelKind) {
-        return settleLanes(values, inputs, kernelKind).stream()
+        return convergeLanes(values, inputs, kernelKind).stream()
                 .map(ChunkEvaluation::buildResult)
                 .toList();
     }
@@ -63,11 +66,13 @@ public final class ChunkEvaluation {
      * The history may be longer than that task requires.
      */
     public static double[] computeResiduals(ChunkValues values, TaskInput input) {
-        return settleLanes(values, List.of(input), KernelKind.TIERED).getFirst().buildResiduals();
+        return convergeLanes(values, List.of(input), KernelKind.TIERED)
+                .getFirst()
+                .buildResiduals();
     }
 
     /** Advances the tasks' sweeps together, so that each tile is in cache for all but the first. */
-    private static List<ChunkEvaluation> settleLanes(
+    private static List<ChunkEvaluation> convergeLanes(
             ChunkValues values, List<TaskInput> inputs, KernelKind kernelKind) {
         double[] longestHistory = inputs.stream()
                 .map(TaskInput::history)
@@ -107,18 +112,13 @@ public final class ChunkEvaluation {
     }
 
     private TaskResult buildResult() {
-        double[] sums = new double[task.getPassSumCount()];
         startRemainingRows();
         rowSweep.runUntil(rows.getRowCount(), task.output() == Output.SUMS ? graph.sumKernels() : graph.stateKernels());
-        if (task.output() == Output.SUMS) {
-            if (lanes != null) {
-                lanes.drainSums(sums);
-            }
-            rowSweep.drainSums(sums);
-        }
+        DD[] recurrenceSums = task.output() == Output.SUMS ? drainSums() : new DD[0];
+        double[] sums = Arrays.copyOf(DoubleDoubles.getHighParts(recurrenceSums), task.getPassSumCount());
         double laneMismatch = lanes == null ? 0 : lanes.getMismatch();
         sums[sums.length - 2] = laneMismatch * laneMismatch;
-        sums[sums.length - 1] = lanes == null || lanes.isSettled() ? 0 : 1;
+        sums[sums.length - 1] = lanes == null || lanes.isConverged() ? 0 : 1;
         double[] endState = rowSweep.getState(0);
         if (task.seeding() == Seeding.CHUNKS) {
             BoundaryChecksum.addState(task, firstRowIndex, startState, -1, sums);
@@ -128,7 +128,16 @@ public final class ChunkEvaluation {
                 return new TaskResult(sums, List.of(new double[0]));
             }
         }
-        return new TaskResult(sums, List.of(endState));
+        return new TaskResult(sums, List.of(task.encodeChunkOutput(endState, recurrenceSums)));
+    }
+
+    private DD[] drainSums() {
+        DD[] sums = DoubleDoubles.createZeros(task.recurrence().getShape().getSumCount());
+        if (lanes != null) {
+            lanes.drainSums(sums);
+        }
+        rowSweep.drainSums(sums);
+        return sums;
     }
 
     private double[] buildResiduals() {

@@ -3,18 +3,18 @@ package io.arimadb.model.kernel;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
+import io.arimadb.model.kernel.DifferencedRows.Format;
 import io.arimadb.model.series.ChunkValues;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A chunk's values, preceded at negative row indexes by its history, and before that by zeros. */
 final class ChunkRows {
     private final ChunkValues values;
     private final double[] history;
-    private final Map<List<Integer>, DifferencedRows> lanesByDifferenceLags = new HashMap<>();
+    private final Map<Format, DifferencedRows> lanesByFormat = new HashMap<>();
 
     ChunkRows(ChunkValues values, double[] history) {
         this.values = values;
@@ -37,14 +37,14 @@ final class ChunkRows {
         return values.getLaneLength();
     }
 
-    /** Returns the interleaved lanes, which all tasks with equal {@code differenceLags} share. */
-    DifferencedRows getLanes(List<Integer> differenceLags) {
-        return lanesByDifferenceLags.computeIfAbsent(
-                differenceLags, _ -> new DifferencedRows(this::readLanes, LANE_COUNT, getLaneLength(), differenceLags));
+    /** Returns the interleaved lanes, which all tasks with equal {@code format} share. */
+    DifferencedRows getLanes(Format format) {
+        return lanesByFormat.computeIfAbsent(
+                format, _ -> new DifferencedRows(this::readLanes, LANE_COUNT, getLaneLength(), format));
     }
 
-    DifferencedRows createSingleLane(List<Integer> differenceLags) {
-        return new DifferencedRows(this::readRows, 1, getRowCount(), differenceLags);
+    DifferencedRows createSingleLane(Format format) {
+        return new DifferencedRows(this::readRows, 1, getRowCount(), format);
     }
 
     private void readRows(long firstRow, int rowCount, double[] target) {

@@ -1,6 +1,6 @@
 package io.arimadb.model.kernel;
 
-/** Decides when repeated passes and scans over chunks or lanes have settled their states, and bounds them. */
+/** Decides when repeated passes and scans over chunks or lanes have converged, and bounds them. */
 public final class CorrectionProgress {
     /**
      * Repeated roots near the unit circle amplify rounding beyond the tolerance, in the sequential recurrence too. A
@@ -13,9 +13,10 @@ public final class CorrectionProgress {
 
     private final int scanCount;
     private final int maxPassCount;
+    private final double maxRoundingMismatch;
     private int passCount;
     private double lowestRatio = Double.POSITIVE_INFINITY;
-    private boolean isSettled;
+    private boolean isConverged;
 
     /** Tracks passes over ranges of at least {@code minRowCount} rows. */
     public CorrectionProgress(RecurrenceTask task, int minRowCount) {
@@ -24,13 +25,14 @@ public final class CorrectionProgress {
         int levelCount = task.recurrence().getScanCount();
         scanCount =
                 StateTransfer.canCouple(task.recurrence(), minRowCount) ? 1 : (int) Math.min(levelCount, laggingCount);
+        maxRoundingMismatch = task.recurrence().getPrecision().scaleTolerance(MAX_ROUNDING_MISMATCH);
         maxPassCount = 2 * levelCount + MAX_REFINEMENT_COUNT;
     }
 
     public void recordPass(Mismatch mismatch) {
         boolean isNoise =
-                mismatch.toleranceRatio() * MIN_REDUCTION > lowestRatio && mismatch.relative() <= MAX_ROUNDING_MISMATCH;
-        isSettled = !mismatch.exceedsTolerance() || isNoise;
+                mismatch.toleranceRatio() * MIN_REDUCTION > lowestRatio && mismatch.relative() <= maxRoundingMismatch;
+        isConverged = !mismatch.exceedsTolerance() || isNoise;
         if (areScansComplete()) {
             lowestRatio = Math.min(lowestRatio, mismatch.toleranceRatio());
         }
@@ -38,8 +40,8 @@ public final class CorrectionProgress {
     }
 
     /** Returns whether the latest pass started from the true states. */
-    public boolean isSettled() {
-        return isSettled;
+    public boolean isConverged() {
+        return isConverged;
     }
 
     /** Returns whether, up to rounding, the latest scan gave the true states. */

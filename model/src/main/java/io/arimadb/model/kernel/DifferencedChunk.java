@@ -12,8 +12,9 @@ public final class DifferencedChunk {
 
     public DifferencedChunk(ChunkValues values, double[] history, List<Integer> differenceLags) {
         ChunkRows chunkRows = new ChunkRows(values, history);
-        lanes = chunkRows.getLanes(differenceLags);
-        rows = chunkRows.createSingleLane(differenceLags);
+        DifferencedRows.Format format = new DifferencedRows.Format(differenceLags, Precision.DOUBLE);
+        lanes = chunkRows.getLanes(format);
+        rows = chunkRows.createSingleLane(format);
     }
 
     /** Writes {@code stepCount} steps of the interleaved lanes to the start of {@code target}. */

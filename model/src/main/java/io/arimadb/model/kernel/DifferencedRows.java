@@ -1,8 +1,10 @@
 package io.arimadb.model.kernel;
 
+import static io.arimadb.model.DoubleDoubles.getSumError;
 import static io.arimadb.model.kernel.FilterGraph.MAX_TILE_LENGTH;
 import static io.arimadb.model.kernel.VectorKernel.SPECIES;
 
+import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.DoubleVector;
 
@@ -20,22 +22,30 @@ final class DifferencedRows {
         void readSteps(long firstStep, int stepCount, double[] target);
     }
 
+    /**
+     * How the rows are differenced.
+     *
+     * @param lags the lag of each difference
+     */
+    record Format(List<Integer> lags, Precision precision) {}
+
     private final Source source;
     private final int laneCount;
     private final long sourceStepCount;
-    private final List<Integer> differenceLags;
+    private final Format format;
     private final int totalDifferenceLag;
     private double[] elements = new double[0];
+    private double[] lowElements = new double[0];
     private int maxLag;
     private long blockFirstStep;
     private long blockEndStep;
 
-    DifferencedRows(Source source, int laneCount, long sourceStepCount, List<Integer> differenceLags) {
+    DifferencedRows(Source source, int laneCount, long sourceStepCount, Format format) {
         this.source = source;
         this.laneCount = laneCount;
         this.sourceStepCount = sourceStepCount;
-        this.differenceLags = differenceLags;
-        totalDifferenceLag = differenceLags.stream().mapToInt(Integer::intValue).sum();
+        this.format = format;
+        totalDifferenceLag = format.lags().stream().mapToInt(Integer::intValue).sum();
     }
 
     int getLaneCount() {
@@ -44,6 +54,11 @@ final class DifferencedRows {
 
     double[] getElements() {
         return elements;
+    }
+
+    /** Returns the low parts of {@link #getElements} in {@link Precision#COMPENSATED}. */
+    double[] getLowElements() {
+        return lowElements;
     }
 
     /** Loads a tile and the {@code lag} steps before it, and returns its index in {@link #getElements}. */
@@ -63,11 +78,26 @@ final class DifferencedRows {
         int stepCount = (int) (blockEndStep - blockFirstStep) + totalDifferenceLag;
         if (elements.length < stepCount * laneCount) {
             elements = new double[stepCount * laneCount];
+            lowElements = new double[elements.length * (format.precision().getWidth() - 1)];
         }
+        Arrays.fill(lowElements, 0);
         source.readSteps(blockFirstStep - totalDifferenceLag, stepCount, elements);
-        for (int lag : differenceLags) {
+        for (int lag : format.lags()) {
             stepCount -= lag;
-            differenceInPlace(elements, stepCount * laneCount, lag * laneCount);
+            if (format.precision() == Precision.DOUBLE) {
+                differenceInPlace(elements, stepCount * laneCount, lag * laneCount);
+            } else {
+                differenceWithCompensation(stepCount * laneCount, lag * laneCount);
+            }
+        }
+    }
+
+    private void differenceWithCompensation(int count, int distance) {
+        for (int i = 0; i < count; i++) {
+            double high = elements[i + distance] - elements[i];
+            double low = lowElements[i + distance] - lowElements[i] + getSumError(elements[i + distance], -elements[i]);
+            elements[i] = high + low;
+            lowElements[i] = getSumError(high, low);
         }
     }
 

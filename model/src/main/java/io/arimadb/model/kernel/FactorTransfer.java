@@ -23,7 +23,8 @@ final class FactorTransfer {
     private static final int MAX_DECAY_EXPONENT = 36;
     private static final int MAX_CACHED_LENGTH_COUNT = 16;
 
-    private final double[] theta;
+    private final DD[] theta;
+    private final Precision precision;
     private final int period;
     private final int chainLength;
     private final int maxBlockLength;
@@ -36,7 +37,8 @@ final class FactorTransfer {
             .build();
 
     /** Creates the transfer for {@code blocks}, the state blocks of the filters that invert {@code theta}. */
-    FactorTransfer(double[] theta, int period, List<StateBlock> blocks) {
+    FactorTransfer(DD[] theta, int period, List<StateBlock> blocks, Precision precision) {
+        this.precision = precision;
         this.theta = theta;
         this.period = period;
         chainLength = blocks.stream().mapToInt(StateBlock::getChainLength).max().orElseThrow();
@@ -61,29 +63,31 @@ final class FactorTransfer {
         return (significantDegree + 1) * period + maxBlockLength;
     }
 
-    /** Adds to {@code block} of {@code endState} the effect that {@code startChange} has after {@code rowCount} rows. */
-    void propagateChange(StateBlock block, double[] startChange, int rowCount, double[] endState) {
+    /** Writes to {@code block} of {@code endChange} the effect that {@code startChange} has after {@code rowCount} rows. */
+    void propagateChange(StateBlock block, double[] startChange, int rowCount, double[] endChange) {
         DD[][][] weights = getWeights(rowCount);
         int firstCycle = getFirstCycle(rowCount);
         for (int i = 0; i < block.length(); i++) {
             int row = rowCount - block.length() + i;
-            endState[block.offset() + i] += row < 0
-                    ? startChange[block.offset() + block.length() + row]
+            DD change = row < 0
+                    ? precision.readNumber(startChange, block.offset() + block.length() + row)
                     : applyWeights(weights[row / period - firstCycle], block, row % period, startChange);
+            precision.writeNumber(endChange, block.offset() + i, change);
         }
     }
 
-    private double applyWeights(DD[][] weights, StateBlock block, int phase, double[] startChange) {
+    private DD applyWeights(DD[][] weights, StateBlock block, int phase, double[] startChange) {
         DD sum = DD.ZERO;
         int ancestorIndex = 0;
         for (StateBlock source = block; source != null; source = source.parent()) {
             int firstIndex = source.offset() + source.length() - theta.length * period + phase;
             for (int j = 0; j < theta.length; j++) {
-                sum = sum.add(weights[ancestorIndex][j].multiply(startChange[firstIndex + j * period]));
+                sum = sum.add(
+                        weights[ancestorIndex][j].multiply(precision.readNumber(startChange, firstIndex + j * period)));
             }
             ancestorIndex++;
         }
-        return sum.doubleValue();
+        return sum;
     }
 
     private int getFirstCycle(int rowCount) {
@@ -164,13 +168,13 @@ final class FactorTransfer {
         return polynomial;
     }
 
-    private static boolean isNegligible(DD[][] polynomial) {
+    private boolean isNegligible(DD[][] polynomial) {
         double norm = 0;
         for (DD[] row : polynomial) {
             for (DD weight : row) {
                 norm += Math.abs(weight.doubleValue());
             }
         }
-        return norm <= NEGLIGIBLE_WEIGHT;
+        return norm <= precision.scaleTolerance(NEGLIGIBLE_WEIGHT);
     }
 }

@@ -8,10 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * The lagged iteration inside one chunk. Lanes are small chunks: all run at once from assumed states, a scan corrects
- * those, and sweeps repeat until they are settled.
+ * those, and sweeps repeat until they converge.
  */
 final class LaneIteration {
     private static final List<double[]> ZERO_STATES = Collections.nCopies(LANE_COUNT, new double[0]);
@@ -25,7 +26,7 @@ final class LaneIteration {
     private List<double[]> startStates = new ArrayList<>(ZERO_STATES);
     private double[] endState = new double[0];
     private boolean computesSums;
-    private boolean isSettled;
+    private boolean isConverged;
     private double mismatch;
 
     /**
@@ -51,11 +52,11 @@ final class LaneIteration {
     }
 
     boolean isFinished() {
-        return isSettled || progress.isExhausted();
+        return isConverged || progress.isExhausted();
     }
 
-    boolean isSettled() {
-        return isSettled;
+    boolean isConverged() {
+        return isConverged;
     }
 
     /** Returns the relative mismatch between the lanes in the latest sweep. */
@@ -77,28 +78,28 @@ final class LaneIteration {
         sweep.runUntil(endStep, kernels);
     }
 
-    /** Scans the lanes after a complete sweep, and prepares the next sweep if they are not settled. */
+    /** Scans the lanes after a complete sweep, and prepares the next sweep if they have not converged. */
     void finishSweep() {
         BoundaryScan scan = BoundaryScan.scanStates(task, _ -> laneLength, startStates, getLaneStates());
         progress.recordPass(scan.mismatch());
         mismatch = scan.mismatch().relative();
         startStates = scan.startStates();
         endState = scan.endState();
-        boolean areStatesTrue = progress.isSettled() || progress.areScansComplete();
-        isSettled = switch (task.output()) {
+        boolean areStatesTrue = progress.isConverged() || progress.areScansComplete();
+        isConverged = switch (task.output()) {
             // A later pass checks the states that follow from this end state.
             case END_STATE -> areStatesTrue;
-            case SUMS -> progress.isSettled() && computesSums;
-            case RESIDUALS -> progress.isSettled();
+            case SUMS -> progress.isConverged() && computesSums;
+            case RESIDUALS -> progress.isConverged();
         };
         startSweep(areStatesTrue);
     }
 
-    void drainSums(double[] sums) {
+    void drainSums(DD[] sums) {
         sweep.drainSums(sums);
     }
 
-    /** Sweeps once more, from the settled states, and stores the lanes' residuals in row order. */
+    /** Sweeps once more, from the converged states, and stores the lanes' residuals in row order. */
     void writeResiduals(double[] residuals) {
         sweep.startAt(0, startStates);
         if (firstRow > 0) {
@@ -116,7 +117,7 @@ final class LaneIteration {
         startStates = getLaneStates();
         endState = startStates.getLast();
         Collections.rotate(startStates, 1);
-        isSettled = task.output() == Output.END_STATE;
+        isConverged = task.output() == Output.END_STATE;
     }
 
     private void startSweep(boolean areStatesTrue) {

@@ -33,7 +33,8 @@ public record Mismatch(double relative, double toleranceRatio) {
             toleranceRatio =
                     Math.max(toleranceRatio, difference / (isResidual ? residualTolerance : derivativeTolerance));
         }
-        return new Mismatch(relative, toleranceRatio);
+        return new Mismatch(
+                relative, toleranceRatio / task.recurrence().getPrecision().scaleTolerance(1));
     }
 
     /** Returns whether another pass is required. It is not after an overflow, which the sums show. */

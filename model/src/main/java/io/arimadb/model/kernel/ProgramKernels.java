@@ -8,7 +8,12 @@ record ProgramKernels(Program program, TieredKernel singleLane, TieredKernel int
         this(program, new TieredKernel(program, maxLags, 1), new TieredKernel(program, maxLags, LANE_COUNT));
     }
 
-    Kernel selectKernel(KernelKind kind, int laneCount) {
+    Kernel selectKernel(KernelKind kind, int laneCount, Precision precision) {
+        if (precision == Precision.COMPENSATED) {
+            return laneCount == 1 || kind == KernelKind.SCALAR
+                    ? new CompensatedScalarKernel(program)
+                    : new CompensatedVectorKernel(program);
+        }
         return (laneCount == 1 ? singleLane : interleaved).selectKernel(kind);
     }
 }

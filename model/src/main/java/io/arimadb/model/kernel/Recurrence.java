@@ -3,6 +3,8 @@ package io.arimadb.model.kernel;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * The residual recurrence and its derivatives at fixed coefficients. Thread-safe.
@@ -21,21 +24,31 @@ import java.util.function.Supplier;
 public final class Recurrence {
     private final RecurrenceShape shape;
     private final FilterGraph.Variants graphs;
-    private final double[] coefficients;
+    private final Precision precision;
+    private final DD[] coefficients;
     private final double[] weights;
-    private final List<Integer> differenceLags;
+    private final DifferencedRows.Format rowFormat;
     private final Map<Integer, FactorTransfer> transfers = new ConcurrentHashMap<>();
     private final Supplier<long[]> factorDecayLengths = Suppliers.memoize(this::computeFactorDecayLengths);
 
     /** Creates the recurrence at {@code coefficients}, which have {@link Order}'s layout, with or without a mean. */
     public Recurrence(Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
+        this(order, DoubleDoubles.fromDoubles(coefficients), derivativeOrder, Precision.DOUBLE);
+    }
+
+    /** Creates the recurrence at {@code coefficients}, rounded to {@code precision}. */
+    public Recurrence(Order order, DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
         int meanCount = coefficients.length - order.getCoefficientCount();
         checkArgument(meanCount == 0 || meanCount == 1, "%s coefficients for order %s", coefficients.length, order);
-        this.coefficients = coefficients.clone();
+        this.precision = precision;
+        this.coefficients = precision.decodeNumbers(precision.encodeNumbers(coefficients));
         shape = new RecurrenceShape(order, meanCount == 1, derivativeOrder);
         graphs = FilterGraph.getVariants(shape);
-        weights = Arrays.stream(coefficients).map(coefficient -> -coefficient).toArray();
-        differenceLags = Differencing.of(order).periods();
+        weights = precision == Precision.DOUBLE
+                ? DoubleDoubles.getHighParts(coefficients)
+                : Doubles.concat(DoubleDoubles.getHighParts(coefficients), DoubleDoubles.getLowParts(coefficients));
+        Arrays.setAll(weights, i -> -weights[i]);
+        rowFormat = new DifferencedRows.Format(Differencing.of(order).periods(), precision);
     }
 
     /** Returns the number of scans after which, up to rounding, all states are exact; 0 if there is no state. */
@@ -48,7 +61,13 @@ public final class Recurrence {
         for (StateBlock block : graphs.steady().stateBlocks()) {
             if (block.signal() == graphs.steady().residualSignal()) {
                 int endIndex = block.offset() + block.length();
-                return Arrays.copyOfRange(state, endIndex - shape.order().getMaLag(), endIndex);
+                double[] residuals = new double[shape.order().getMaLag()];
+                Arrays.setAll(
+                        residuals,
+                        i -> precision
+                                .readNumber(state, endIndex - residuals.length + i)
+                                .hi());
+                return residuals;
             }
         }
         return new double[0];
@@ -73,12 +92,16 @@ public final class Recurrence {
         return graphs;
     }
 
-    double[] getCoefficients() {
+    public Precision getPrecision() {
+        return precision;
+    }
+
+    DD[] getCoefficients() {
         return coefficients;
     }
 
-    List<Integer> getDifferenceLags() {
-        return differenceLags;
+    DifferencedRows.Format getRowFormat() {
+        return rowFormat;
     }
 
     double[] getWeights() {
@@ -90,13 +113,13 @@ public final class Recurrence {
     }
 
     /** Adds to {@code sums} what {@code products}, the totals of the products of {@code graph}, contribute. */
-    void addSums(FilterGraph graph, double[] products, double[] sums) {
+    void addSums(FilterGraph graph, DD[] products, DD[] sums) {
         for (Summand summand : graph.summands()) {
-            double value = summand.multiplier() * products[summand.productIndex()];
+            DD value = products[summand.productIndex()].multiply(summand.multiplier());
             for (int factorIndex : summand.gainFactors()) {
-                value *= computeArGain(factorIndex);
+                value = value.multiply(computeArGain(factorIndex));
             }
-            sums[summand.sumIndex()] += value;
+            sums[summand.sumIndex()] = sums[summand.sumIndex()].add(value);
         }
     }
 
@@ -108,11 +131,11 @@ public final class Recurrence {
                 .toArray();
     }
 
-    private double computeArGain(int factorIndex) {
+    private DD computeArGain(int factorIndex) {
         int offset = shape.order().getArOffset(factorIndex);
-        double gain = 1;
+        DD gain = DD.ONE;
         for (int i = 0; i < shape.order().factors().get(factorIndex).p(); i++) {
-            gain -= coefficients[offset + i];
+            gain = gain.subtract(coefficients[offset + i]);
         }
         return gain;
     }
@@ -124,6 +147,6 @@ public final class Recurrence {
                 .filter(block -> block.factorIndex() == factorIndex)
                 .toList();
         return new FactorTransfer(
-                Arrays.copyOfRange(coefficients, offset, offset + factor.q()), factor.period(), blocks);
+                Arrays.copyOfRange(coefficients, offset, offset + factor.q()), factor.period(), blocks, precision);
     }
 }

@@ -2,14 +2,19 @@ package io.arimadb.model.kernel;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.TaskResult;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * The parameters that all chunks share in one pass of a recurrence.
@@ -19,6 +24,7 @@ import java.util.List;
 public record RecurrenceTask(
         Recurrence recurrence, long seriesRowCount, long decayLength, Seeding seeding, Output output) {
     private static final List<Seeding> SEEDINGS = List.of(Seeding.values());
+    private static final List<Precision> PRECISIONS = List.of(Precision.values());
     private static final List<Output> OUTPUTS = List.of(Output.values());
     private static final List<DerivativeOrder> DERIVATIVE_ORDERS = List.of(DerivativeOrder.values());
 
@@ -35,7 +41,10 @@ public record RecurrenceTask(
         NONE,
         /** The lanes of a chunk, if they are longer than the decay. Inputs and outputs are as for {@link #NONE}. */
         LANES,
-        /** Chunks too, from their history. They have no input, and only the last one outputs its end state. */
+        /**
+         * Chunks too, from their history. They have no input, and only the last one outputs its end state. Requires
+         * {@link Precision#DOUBLE}, the precision of the merged sums that check the seeds.
+         */
         CHUNKS
     }
 
@@ -65,9 +74,31 @@ public record RecurrenceTask(
         return getConditioningRowCount() + (seeding == Seeding.CHUNKS ? decayLength : 0);
     }
 
-    /** Returns the number of doubles in the state of a chunk that starts at {@code firstRowIndex}. */
-    public int getStateLength(long firstRowIndex) {
-        return selectGraph(firstRowIndex).getStateLength();
+    /** Returns the number of doubles in the output of a chunk that starts at {@code firstRowIndex}. */
+    public int getChunkOutputLength(long firstRowIndex) {
+        return selectGraph(firstRowIndex).getStateLength()
+                        * recurrence.getPrecision().getWidth()
+                + getOutputSumLength();
+    }
+
+    /** Returns the end state of each chunk of a pass. */
+    public List<double[]> getEndStates(TaskResult result) {
+        return getOutputSumLength() == 0
+                ? result.chunkOutputs()
+                : result.chunkOutputs().stream()
+                        .map(chunkOutput -> Arrays.copyOfRange(chunkOutput, getOutputSumLength(), chunkOutput.length))
+                        .toList();
+    }
+
+    /** Returns the recurrence's sums over all chunks of a pass whose output is {@link Output#SUMS}. */
+    public DD[] getSums(TaskResult result) {
+        if (getOutputSumLength() == 0) {
+            return DoubleDoubles.fromDoubles(
+                    Arrays.copyOf(result.sums(), recurrence.getShape().getSumCount()));
+        }
+        double[] totals = new double[getOutputSumLength()];
+        result.chunkOutputs().forEach(chunkOutput -> recurrence.getPrecision().addNumbers(chunkOutput, 1, totals));
+        return recurrence.getPrecision().decodeNumbers(totals);
     }
 
     public ChunkTask toChunkTask() {
@@ -78,11 +109,12 @@ public record RecurrenceTask(
                 .add(SEEDINGS.indexOf(seeding))
                 .add(OUTPUTS.indexOf(output))
                 .add(DERIVATIVE_ORDERS.indexOf(shape.derivativeOrder()))
+                .add(PRECISIONS.indexOf(recurrence.getPrecision()))
                 .add(shape.order().factors().size());
         for (Factor factor : shape.order().factors()) {
             parameters.add(factor.p()).add(factor.d()).add(factor.q()).add(factor.period());
         }
-        parameters.addAll(recurrence.getCoefficients());
+        parameters.addAll(recurrence.getPrecision().encodeNumbers(recurrence.getCoefficients()));
         int operation = output == Output.RESIDUALS ? ChunkOperations.RESIDUALS : ChunkOperations.EVALUATE;
         return new ChunkTask(
                 operation,
@@ -90,8 +122,8 @@ public record RecurrenceTask(
                 parameters.build().toArray());
     }
 
-    /** Returns how many chunks could not settle their lanes, given the merged sums of a pass. */
-    public int getUnsettledChunkCount(double[] passSums) {
+    /** Returns how many chunks have lanes that did not converge, given the merged sums of a pass. */
+    public int getUnconvergedChunkCount(double[] passSums) {
         return (int) passSums[getPassSumCount() - 1];
     }
 
@@ -111,12 +143,25 @@ public record RecurrenceTask(
 
     /**
      * Returns the number of sums in a result: the recurrence's, the boundary checksum's, the squared lane mismatch and the
-     * unsettled count.
+     * unconverged count.
      */
     int getPassSumCount() {
         return (output == Output.SUMS ? recurrence.getShape().getSumCount() : 0)
                 + (seeding == Seeding.CHUNKS ? BoundaryChecksum.getSumCount(recurrence) : 0)
                 + 2;
+    }
+
+    double[] encodeChunkOutput(double[] endState, DD[] sums) {
+        return getOutputSumLength() == 0
+                ? endState
+                : Doubles.concat(recurrence.getPrecision().encodeNumbers(sums), endState);
+    }
+
+    /** Results are merged in doubles, so compensated sums travel chunk by chunk, before the end state. */
+    private int getOutputSumLength() {
+        return output == Output.SUMS && recurrence.getPrecision() == Precision.COMPENSATED
+                ? recurrence.getShape().getSumCount() * Precision.COMPENSATED.getWidth()
+                : 0;
     }
 
     private int getConditioningRowCount() {
@@ -135,13 +180,15 @@ public record RecurrenceTask(
         Seeding seeding = SEEDINGS.get((int) buffer.get());
         Output output = OUTPUTS.get((int) buffer.get());
         DerivativeOrder derivativeOrder = DERIVATIVE_ORDERS.get((int) buffer.get());
+        Precision precision = PRECISIONS.get((int) buffer.get());
         List<Factor> factors = new ArrayList<>();
         for (int remainingCount = (int) buffer.get(); remainingCount > 0; remainingCount--) {
             factors.add(new Factor((int) buffer.get(), (int) buffer.get(), (int) buffer.get(), (int) buffer.get()));
         }
         double[] coefficients = new double[buffer.remaining()];
         buffer.get(coefficients);
-        Recurrence recurrence = new Recurrence(new Order(factors), coefficients, derivativeOrder);
+        Recurrence recurrence =
+                new Recurrence(new Order(factors), precision.decodeNumbers(coefficients), derivativeOrder, precision);
         return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, output);
     }
 }

@@ -3,13 +3,13 @@ package io.arimadb.model.kernel;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.common.Blocking;
+import io.arimadb.model.DoubleDoubles;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.commons.numbers.core.Sum;
+import org.apache.commons.numbers.core.DD;
 
 /** The sums and the end state of a recurrence that ran row by row in scalar arithmetic, without any boundary. */
-public record SequentialEvaluation(double[] sums, double[] endState) {
+public record SequentialEvaluation(DD[] sums, double[] endState) {
     private static final int BLOCK_LENGTH = 1 << 16;
 
     /** Runs {@code recurrence} over {@code values}, which holds doubles in row order. */
@@ -17,20 +17,19 @@ public record SequentialEvaluation(double[] sums, double[] endState) {
         long rowCount = values.byteSize() / Double.BYTES;
         FilterGraph graph = recurrence.getGraphs().exact();
         DifferencedRows.Source source = (firstRow, count, target) -> readRows(values, firstRow, count, target);
-        DifferencedRows rows = new DifferencedRows(source, 1, rowCount, recurrence.getDifferenceLags());
+        DifferencedRows rows = new DifferencedRows(source, 1, rowCount, recurrence.getRowFormat());
         Sweep sweep = new Sweep(recurrence, graph, KernelKind.TIERED, rows);
-        Sum[] totals = new Sum[recurrence.getShape().getSumCount()];
-        Arrays.setAll(totals, _ -> Sum.create());
+        DD[] sums = DoubleDoubles.createZeros(recurrence.getShape().getSumCount());
         int firstRow = recurrence.getShape().order().getConditioningRowCount();
         if (firstRow < rowCount) {
             sweep.startAt(firstRow, List.of(new double[0]));
             while (sweep.getStep() < rowCount) {
                 sweep.runUntil(Math.min(rowCount, sweep.getStep() + BLOCK_LENGTH), graph.sumKernels());
-                addBlock(sweep, totals);
+                // Adding blocks in double-double keeps the error of a sum independent of the row count.
+                sweep.drainSums(sums);
+                Blocking.checkInterrupted();
             }
         }
-        double[] sums = new double[totals.length];
-        Arrays.setAll(sums, i -> totals[i].getAsDouble());
         return new SequentialEvaluation(sums, sweep.getState(0));
     }
 
@@ -39,15 +38,5 @@ public record SequentialEvaluation(double[] sums, double[] endState) {
         int negativeCount = Math.clamp(-firstRow, 0, count);
         long offset = Math.max(0, firstRow) * Double.BYTES;
         MemorySegment.copy(values, JAVA_DOUBLE_UNALIGNED, offset, target, negativeCount, count - negativeCount);
-    }
-
-    /** Adds the block with compensation, so that the error of a total does not grow with the row count. */
-    private static void addBlock(Sweep sweep, Sum[] totals) {
-        Blocking.checkInterrupted();
-        double[] sums = new double[totals.length];
-        sweep.drainSums(sums);
-        for (int i = 0; i < sums.length; i++) {
-            totals[i].add(sums[i]);
-        }
     }
 }

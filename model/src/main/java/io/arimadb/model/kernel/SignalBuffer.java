@@ -14,6 +14,7 @@ import java.util.BitSet;
  */
 final class SignalBuffer {
     private static final double[] ONES = new double[MAX_TILE_LENGTH * LANE_COUNT];
+    private static final double[] ZEROS = new double[ONES.length];
 
     static {
         Arrays.fill(ONES, 1);
@@ -22,20 +23,31 @@ final class SignalBuffer {
     private final FilterGraph graph;
     private final int laneCount;
     private final double[][] windows;
+    /** The windows, followed in {@link Precision#COMPENSATED} by those of the low parts, which have equal indexes. */
+    private final double[][][] parts;
     /** The index of each signal's current step in its window. */
     private final int[] stepIndexes;
 
     private final BitSet storedSignals = new BitSet();
 
     SignalBuffer(FilterGraph graph, int laneCount) {
+        this(graph, laneCount, Precision.DOUBLE);
+    }
+
+    SignalBuffer(FilterGraph graph, int laneCount, Precision precision) {
         this.graph = graph;
         this.laneCount = laneCount;
-        windows = new double[graph.getSignalCount()][];
+        parts = new double[precision.getWidth()][graph.getSignalCount()][];
+        windows = parts[0];
         stepIndexes = new int[windows.length];
-        windows[Program.ONE] = ONES;
+        for (double[][] part : parts) {
+            part[Program.ONE] = part == windows ? ONES : ZEROS;
+        }
         for (int signal = Program.FIRST_FILTER_SIGNAL; signal < windows.length; signal++) {
             stepIndexes[signal] = getLagElementCount(signal);
-            windows[signal] = new double[stepIndexes[signal]];
+            for (double[][] part : parts) {
+                part[signal] = new double[stepIndexes[signal]];
+            }
         }
     }
 
@@ -45,6 +57,10 @@ final class SignalBuffer {
 
     double[] getWindow(Operand operand) {
         return windows[operand.signal()];
+    }
+
+    double[] getLowWindow(Operand operand) {
+        return parts[1][operand.signal()];
     }
 
     /** Returns the index, in its window, of lane 0 of {@code operand} at the current step. */
@@ -69,6 +85,9 @@ final class SignalBuffer {
     void beginTile(DifferencedRows rows, long firstStep, int stepCount) {
         stepIndexes[Program.INPUT] = rows.loadTile(firstStep, stepCount, graph.maxLags()[Program.INPUT]);
         windows[Program.INPUT] = rows.getElements();
+        if (parts.length > 1) {
+            parts[1][Program.INPUT] = rows.getLowElements();
+        }
     }
 
     /**
@@ -77,15 +96,17 @@ final class SignalBuffer {
      */
     void reserveTile(int signal, int stepCount) {
         storedSignals.set(signal);
-        double[] window = windows[signal];
-        if (stepIndexes[signal] + stepCount * laneCount > window.length) {
+        if (stepIndexes[signal] + stepCount * laneCount > windows[signal].length) {
             int count = getLagElementCount(signal);
             // Spare capacity equal to the lag limits sliding to one copy per element.
             int capacity = 2 * count + stepCount * laneCount;
-            if (window.length < capacity) {
-                windows[signal] = new double[capacity];
+            for (double[][] part : parts) {
+                double[] window = part[signal];
+                if (window.length < capacity) {
+                    part[signal] = new double[capacity];
+                }
+                System.arraycopy(window, stepIndexes[signal] - count, part[signal], 0, count);
             }
-            System.arraycopy(window, stepIndexes[signal] - count, windows[signal], 0, count);
             stepIndexes[signal] = count;
         }
     }
@@ -99,11 +120,14 @@ final class SignalBuffer {
     }
 
     double[] getState(int lane) {
-        double[] state = new double[graph.getStateLength()];
+        double[] state = new double[graph.getStateLength() * parts.length];
         for (StateBlock block : graph.stateBlocks()) {
             int firstIndex = getStateIndex(block, lane);
-            for (int i = 0; i < block.length(); i++) {
-                state[block.offset() + i] = windows[block.signal()][firstIndex + i * laneCount];
+            for (int part = 0; part < parts.length; part++) {
+                double[] window = parts[part][block.signal()];
+                for (int i = 0; i < block.length(); i++) {
+                    state[(block.offset() + i) * parts.length + part] = window[firstIndex + i * laneCount];
+                }
             }
         }
         return state;
@@ -113,9 +137,12 @@ final class SignalBuffer {
     void setState(int lane, double[] state) {
         for (StateBlock block : graph.stateBlocks()) {
             int firstIndex = getStateIndex(block, lane);
-            for (int i = 0; i < block.length(); i++) {
-                windows[block.signal()][firstIndex + i * laneCount] =
-                        block.offset() < state.length ? state[block.offset() + i] : 0;
+            for (int part = 0; part < parts.length; part++) {
+                double[] window = parts[part][block.signal()];
+                for (int i = 0; i < block.length(); i++) {
+                    int stateIndex = (block.offset() + i) * parts.length + part;
+                    window[firstIndex + i * laneCount] = stateIndex < state.length ? state[stateIndex] : 0;
+                }
             }
         }
     }

@@ -55,11 +55,11 @@ enum StateTransfer {
             return;
         }
         FilterGraph.Variants graphs = task.recurrence().getGraphs();
-        FilterGraph graph = endState.length == graphs.steady().getStateLength() ? graphs.steady() : graphs.exact();
-        double[] endChange = propagateChange(task.recurrence(), graph, startChange, rowCount);
-        for (int i = 0; i < endState.length; i++) {
-            endState[i] += endChange[i];
-        }
+        Precision precision = task.recurrence().getPrecision();
+        FilterGraph graph = endState.length == graphs.steady().getStateLength() * precision.getWidth()
+                ? graphs.steady()
+                : graphs.exact();
+        precision.addNumbers(propagateChange(task.recurrence(), graph, startChange, rowCount), 1, endState);
     }
 
     private static double[] runFilters(Sweep sweep, FilterGraph graph, double[] state, int stepCount) {

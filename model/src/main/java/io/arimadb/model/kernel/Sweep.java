@@ -3,6 +3,7 @@ package io.arimadb.model.kernel;
 import io.arimadb.model.kernel.Program.Operand;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.numbers.core.DD;
 
 /** Runs a recurrence over the steps of one or more lanes, tile by tile. */
 final class Sweep {
@@ -11,6 +12,7 @@ final class Sweep {
     private static final double NEGLIGIBLE_INPUT = 1e-250;
 
     private final Recurrence recurrence;
+    private final Precision precision;
     private final FilterGraph graph;
     private final KernelKind kernelKind;
     private final DifferencedRows rows;
@@ -22,20 +24,25 @@ final class Sweep {
 
     Sweep(Recurrence recurrence, FilterGraph graph, KernelKind kernelKind, DifferencedRows rows) {
         this.recurrence = recurrence;
+        precision = recurrence.getPrecision();
         this.graph = graph;
         this.kernelKind = kernelKind;
         this.rows = rows;
         laneCount = rows.getLaneCount();
         tileLength = graph.getTileLength(laneCount);
-        signals = new SignalBuffer(graph, laneCount);
-        laneSums = new double[graph.sumKernels().program().products().size() * laneCount];
+        signals = new SignalBuffer(graph, laneCount, precision);
+        laneSums = new double[graph.sumKernels().program().products().size() * laneCount * precision.getWidth()];
     }
 
     /** Returns a single lane whose signals follow from the start state alone. */
     static Sweep createWithoutInput(Recurrence recurrence, FilterGraph graph) {
         DifferencedRows.Source source = (_, count, target) -> Arrays.fill(target, 0, count, NEGLIGIBLE_INPUT);
         Sweep sweep = new Sweep(
-                recurrence, graph, KernelKind.TIERED, new DifferencedRows(source, 1, Long.MAX_VALUE, List.of()));
+                recurrence,
+                graph,
+                KernelKind.TIERED,
+                new DifferencedRows(
+                        source, 1, Long.MAX_VALUE, new DifferencedRows.Format(List.of(), recurrence.getPrecision())));
         sweep.signals.replaceOne(NEGLIGIBLE_INPUT);
         return sweep;
     }
@@ -57,14 +64,14 @@ final class Sweep {
     /** Runs one of the graph's programs up to {@code endStep}, exclusive. */
     void runUntil(long endStep, ProgramKernels kernels) {
         while (step < endStep) {
-            runTile(endStep, kernels.selectKernel(kernelKind, laneCount));
+            runTile(endStep, kernels.selectKernel(kernelKind, laneCount, precision));
         }
     }
 
     /** Runs up to {@code endStep}, storing each residual at {@code residuals[lane * laneLength + step]}. */
     void writeResidualsUntil(int endStep, int laneLength, double[] residuals) {
         // A fused kernel would keep the residuals in registers.
-        Kernel kernel = graph.stateKernels().selectKernel(KernelKind.GENERIC, laneCount);
+        Kernel kernel = graph.stateKernels().selectKernel(KernelKind.GENERIC, laneCount, precision);
         while (step < endStep) {
             int firstStep = (int) step;
             int stepCount = runTile(endStep, kernel);
@@ -92,12 +99,16 @@ final class Sweep {
     }
 
     /** Adds the recurrence's sums over all lanes, in lane order, to {@code sums}, and restarts them from zero. */
-    void drainSums(double[] sums) {
-        double[] products = new double[laneSums.length / laneCount];
+    void drainSums(DD[] sums) {
+        DD[] products = new DD[graph.sumKernels().program().products().size()];
         for (int product = 0; product < products.length; product++) {
-            for (int lane = 0; lane < laneCount; lane++) {
-                products[product] += laneSums[product * laneCount + lane];
+            DD total = DD.ZERO;
+            for (int part = 0; part < precision.getWidth(); part++) {
+                for (int lane = 0; lane < laneCount; lane++) {
+                    total = total.add(laneSums[(part * products.length + product) * laneCount + lane]);
+                }
             }
+            products[product] = total;
         }
         recurrence.addSums(graph, products, sums);
         Arrays.fill(laneSums, 0);

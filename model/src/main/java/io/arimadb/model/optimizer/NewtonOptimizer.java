@@ -1,15 +1,17 @@
 package io.arimadb.model.optimizer;
 
 import io.arimadb.common.Blocking;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
+import io.arimadb.model.DoubleDoubles;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Minimizes {@code ln(SSE) / 2} over the box of a {@link ParameterTransform} by trust-region Newton with an active set.
  *
- * <p>It stops on the size of the Newton step, never on the change in SSE, which rounding hides long before the
+ * <p>It stops on the size of the Newton step, not on the change in SSE, which rounding hides long before the
  * coefficients have seven digits.
  *
  * <p>A step follows a straight line either in the coordinates or in the coefficients, and a poor step switches between
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * valley of canceling AR and MA factors narrows with the row count, and is straight only in the coefficients.
  */
 public final class NewtonOptimizer {
+    /** The rounding error of the objective that summation in doubles causes, and the least decrease worth a step. */
+    public static final double SUMMATION_ERROR = 1e-13;
+
     private static final double INITIAL_RADIUS = 0.5;
     private static final double MAX_RADIUS = 1;
     private static final double MIN_RADIUS = 1e-14;
@@ -30,8 +35,8 @@ public final class NewtonOptimizer {
     private static final double RELATIVE_STEP_TOLERANCE = 1e-7;
     private static final double ABSOLUTE_STEP_TOLERANCE = 1e-13;
 
-    /** The rounding error of the objective that summation causes. */
-    private static final double SUMMATION_ERROR = 1e-13;
+    /** Next to the unit circle a long step hardly changes the coefficients, but it decides whether they end on the bound. */
+    static final double MAX_NEGLIGIBLE_STEP_LENGTH = 1e-2;
 
     /** The increase, in rounding errors, that is accepted when the predicted decrease is not measurable. */
     private static final double MAX_ROUNDING_INCREASE = 50;
@@ -40,15 +45,23 @@ public final class NewtonOptimizer {
     public interface Function {
         Quadratic evaluate(double[] coefficients);
 
+        /** By default evaluates at the nearest doubles, and moves the expansion by the remainder. */
+        default Quadratic evaluatePrecisely(DD[] coefficients) {
+            return evaluate(DoubleDoubles.getHighParts(coefficients)).moveBy(DoubleDoubles.getLowParts(coefficients));
+        }
+
         /** Called when the point that was evaluated last becomes the current point. */
         default void onAccept() {}
 
-        /** Returns the error of {@code ln(SSE) / 2} at the current point. */
+        /**
+         * Returns the rounding error of {@code ln(SSE) / 2} at the current point. If it exceeds {@link #SUMMATION_ERROR},
+         * the optimizer also converges once Newton steps that predict a smaller decrease stop shrinking.
+         */
         default double getRelativeError() {
             return SUMMATION_ERROR;
         }
 
-        /** Asked before each trial step from {@code point}. Returning true ends the run, not converged. */
+        /** Returns whether to stop at the current {@code point}, without convergence, instead of trying a step. */
         default boolean shouldStop(double[] point, boolean isNewtonStep, double predictedDecrease) {
             return false;
         }
@@ -58,65 +71,78 @@ public final class NewtonOptimizer {
     public record Result(
             double[] point, double[] coefficients, Quadratic sumOfSquares, int stepCount, boolean converged) {}
 
-    /** A step, with whether it is the unconstrained minimum in the free coordinates. */
-    private record Step(double[] vector, boolean isNewton) {
-        double getLength() {
-            return TrustRegion.computeNorm(vector);
-        }
-    }
-
     private final Function function;
     private final ParameterTransform transform;
+    /** The local models of the current point and kind of line, by whether the mean is held. */
+    private final Map<Boolean, LocalModel> models = new HashMap<>();
+
     private double[] point;
     private double[] coefficients;
     private Quadratic sumOfSquares;
-    private Quadratic model;
     private double radius = INITIAL_RADIUS;
     private int stepCount;
     private double lastGainRatio;
+    private double lastNewtonLength = Double.POSITIVE_INFINITY;
     private boolean stepsInCoefficients;
 
     private NewtonOptimizer(Function function, ParameterTransform transform, double[] start) {
         this.function = function;
         this.transform = transform;
         point = transform.clampToBox(start);
-        coefficients = transform.toCoefficients(point);
-        sumOfSquares = function.evaluate(coefficients);
-        model = transform.toLogObjective(point, sumOfSquares, false);
+        DD[] preciseCoefficients = transform.toPreciseCoefficients(point);
+        coefficients = DoubleDoubles.getHighParts(preciseCoefficients);
+        sumOfSquares = function.evaluatePrecisely(preciseCoefficients);
         function.onAccept();
     }
 
     /** Takes at most {@code maxStepCount} steps from {@code start}, with one evaluation per step, accepted or not. */
     public static Result minimize(Function function, ParameterTransform transform, double[] start, int maxStepCount) {
+        return minimize(function, transform, start, maxStepCount, _ -> true);
+    }
+
+    /** Also stops, without convergence, at the first step that fails {@code stepCheck}, such as a {@link RoundingCheck}. */
+    public static Result minimize(
+            Function function,
+            ParameterTransform transform,
+            double[] start,
+            int maxStepCount,
+            Predicate<Step> stepCheck) {
         NewtonOptimizer optimizer = new NewtonOptimizer(function, transform, start);
-        boolean converged = optimizer.iterate(maxStepCount);
+        boolean converged = optimizer.iterate(maxStepCount, stepCheck);
         return new Result(
                 optimizer.point, optimizer.coefficients, optimizer.sumOfSquares, optimizer.stepCount, converged);
     }
 
-    private boolean iterate(int maxStepCount) {
-        while (model.isFinite() && stepCount < maxStepCount && radius >= MIN_RADIUS) {
+    private boolean iterate(int maxStepCount, Predicate<Step> stepCheck) {
+        while (radius >= MIN_RADIUS && getModel(false).getObjective().isFinite()) {
             Blocking.checkInterrupted();
-            Step step = computeStep();
-            double[] trialPoint = transform.clampToBox(MathArrays.ebeAdd(point, step.vector()));
-            double predictedDecrease = -model.predictChange(MathArrays.ebeSubtract(trialPoint, point));
+            Step step = Step.compute(transform, point, this::getModel, radius);
+            if (!stepCheck.test(step)) {
+                return false;
+            }
+            double[] trialPoint = step.findTarget(transform);
+            double predictedDecrease = step.predictDecrease(trialPoint);
             if (stepsInCoefficients) {
-                double[] onTangent = transform.followTangent(point, trialPoint);
-                if (MathArrays.distance(onTangent, trialPoint) > MathArrays.distance(point, trialPoint)) {
+                double[] onTangent = step.model().followTangent(trialPoint);
+                double[] straightStep = step.model().computeStepTo(trialPoint);
+                if (MathArrays.distance(step.model().computeStepTo(onTangent), straightStep)
+                        > MathArrays.safeNorm(straightStep)) {
                     rejectTangent(step);
                     continue;
                 }
                 trialPoint = onTangent;
             } else if (step.isNewton() && lastGainRatio > MIN_EXTRAPOLATION_GAIN_RATIO) {
-                trialPoint = extrapolateStep(step.vector());
+                trialPoint = extrapolateStep(step, trialPoint);
             }
-            double[] trialCoefficients = transform.toCoefficients(trialPoint);
-            boolean negligible = step.isNewton() && isWithinTolerance(trialCoefficients);
+            DD[] trialCoefficients = transform.toPreciseCoefficients(trialPoint);
+            boolean negligible = step.isNewton()
+                    && step.getLength() <= MAX_NEGLIGIBLE_STEP_LENGTH
+                    && isWithinTolerance(trialCoefficients);
             // Next to the unit circle, a step within the tolerance can still lower SSE measurably: take it if it does.
-            if (negligible && predictedDecrease < estimateRoundingError()) {
+            if ((negligible && predictedDecrease < SUMMATION_ERROR) || isAtNoiseLevel(step, predictedDecrease)) {
                 return true;
             }
-            if (function.shouldStop(point, step.isNewton(), predictedDecrease)) {
+            if (stepCount >= maxStepCount || function.shouldStop(point, step.isNewton(), predictedDecrease)) {
                 return false;
             }
             double gainRatio = predictedDecrease > 0 ? tryPoint(trialPoint, trialCoefficients, predictedDecrease) : 0;
@@ -124,26 +150,47 @@ public final class NewtonOptimizer {
                 return true;
             }
             lastGainRatio = gainRatio;
+            lastNewtonLength = step.isNewton() ? step.getLength() : Double.POSITIVE_INFINITY;
             updateRadius(step, gainRatio);
-            updateModel(stepsInCoefficients ^ (gainRatio < POOR_GAIN_RATIO));
+            selectLine(stepsInCoefficients ^ (gainRatio < POOR_GAIN_RATIO));
         }
         return false;
+    }
+
+    private LocalModel getModel(boolean holdsMean) {
+        return models.computeIfAbsent(
+                holdsMean, _ -> new LocalModel(transform, point, sumOfSquares, stepsInCoefficients, holdsMean));
+    }
+
+    private void selectLine(boolean inCoefficients) {
+        stepsInCoefficients = inCoefficients;
+        models.clear();
+    }
+
+    private boolean isAtNoiseLevel(Step step, double predictedDecrease) {
+        return step.isNewton()
+                && step.getLength() > lastNewtonLength / 2
+                && function.getRelativeError() > Math.max(SUMMATION_ERROR, predictedDecrease);
     }
 
     /**
      * Lengthens a Newton step towards the unit circle. There the objective resembles {@code cosh(2 (u - minimum))} in a
      * coordinate {@code u}, so the Newton step is {@code tanh(2 distance) / 2}: below 0.5, however distant the minimum.
      */
-    private double[] extrapolateStep(double[] step) {
-        double[] target = MathArrays.ebeAdd(point, step);
-        for (int i = 0; i < step.length; i++) {
-            if (!transform.isMean(i) && Math.abs(point[i]) > MIN_EXTRAPOLATED_COORDINATE && step[i] * point[i] > 0) {
+    private double[] extrapolateStep(Step step, double[] target) {
+        double[] vector = step.model().computeStepTo(target);
+        for (int i = 0; i < vector.length; i++) {
+            if (!transform.isMean(i) && Math.abs(point[i]) > MIN_EXTRAPOLATED_COORDINATE && vector[i] * point[i] > 0) {
                 double distance =
-                        ParameterTransform.toCoordinate(2 * Math.min(Math.abs(step[i]), MAX_EXTRAPOLATED_STEP)) / 2;
-                target[i] = point[i] + Math.copySign(distance, step[i]);
+                        ParameterTransform.toCoordinate(DD.of(2 * Math.min(Math.abs(vector[i]), MAX_EXTRAPOLATED_STEP)))
+                                / 2;
+                vector[i] = Math.copySign(distance, vector[i]);
             }
         }
-        return transform.clampToBox(target);
+        double[] extrapolated = step.model().addStep(vector);
+        double[] clamped = transform.clampToBox(extrapolated);
+        // Clamping the mean would change the intercept.
+        return transform.hasMean() && transform.isAtBound(clamped, point.length - 1) ? target : clamped;
     }
 
     /** A long tangent has run into the unit circle; on a short one, the rounding of the conversion shows. */
@@ -151,7 +198,7 @@ public final class NewtonOptimizer {
         if (step.getLength() > MIN_TANGENT_LENGTH) {
             radius = step.getLength() / 2;
         } else {
-            updateModel(false);
+            selectLine(false);
         }
     }
 
@@ -163,88 +210,43 @@ public final class NewtonOptimizer {
         }
     }
 
-    private void updateModel(boolean inCoefficients) {
-        stepsInCoefficients = inCoefficients;
-        model = transform.toLogObjective(point, sumOfSquares, inCoefficients);
-    }
-
-    /** Solves the subproblem, freezing coordinates that the gradient or the step pushes out of the box. */
-    private Step computeStep() {
-        double[] vector = new double[point.length];
-        int[] free = new int[point.length];
-        Arrays.setAll(free, i -> i);
-        free = removeIf(free, i -> leavesBox(i, -model.gradient()[i]));
-        while (true) {
-            Quadratic subproblem = model.selectCoordinates(free);
-            double @Nullable [] newtonStep = TrustRegion.computeNewtonStep(subproblem);
-            boolean isNewton = newtonStep != null && TrustRegion.computeNorm(newtonStep) <= radius;
-            double[] freeStep =
-                    newtonStep != null && isNewton ? newtonStep : TrustRegion.computeBoundaryStep(subproblem, radius);
-            Arrays.fill(vector, 0);
-            for (int i = 0; i < free.length; i++) {
-                vector[free[i]] = freeStep[i];
-            }
-            int[] stillFree = removeIf(
-                    free, i -> leavesBox(i, vector[i]) || transform.isBelowMeanResolution(i, vector[i], coefficients));
-            if (stillFree.length == free.length) {
-                return new Step(vector, isNewton);
-            }
-            free = stillFree;
-        }
-    }
-
     /** Evaluates a point, moves to it if it is better, and returns the actual over the predicted decrease. */
-    private double tryPoint(double[] trialPoint, double[] trialCoefficients, double predictedDecrease) {
+    private double tryPoint(double[] trialPoint, DD[] trialCoefficients, double predictedDecrease) {
         stepCount++;
-        Quadratic trial = function.evaluate(trialCoefficients);
+        double roundingError = function.getRelativeError();
+        Quadratic trial = function.evaluatePrecisely(trialCoefficients);
         if (!trial.isFinite() || trial.value() <= 0) {
             return 0;
         }
-        double decrease = 0.5 * StrictMath.log(sumOfSquares.value() / trial.value());
-        double roundingError = estimateRoundingError();
+        double decrease = 0.5
+                * StrictMath.log1p(sumOfSquares
+                                .preciseValue()
+                                .subtract(trial.preciseValue())
+                                .hi()
+                        / trial.value());
         boolean hiddenByRounding =
                 predictedDecrease < roundingError && decrease > -MAX_ROUNDING_INCREASE * roundingError;
         double gainRatio = hiddenByRounding ? 1 : decrease / predictedDecrease;
         if (gainRatio > MIN_GAIN_RATIO) {
             point = trialPoint;
-            coefficients = trialCoefficients;
+            coefficients = DoubleDoubles.getHighParts(trialCoefficients);
             sumOfSquares = trial;
             function.onAccept();
         }
         return gainRatio;
     }
 
-    /** Adds the effect of rounding the coefficients, which dominates when the values dwarf the residuals. */
-    private double estimateRoundingError() {
-        double change = 0;
+    private boolean isWithinTolerance(DD[] trialCoefficients) {
         for (int i = 0; i < coefficients.length; i++) {
-            double spacing = Math.ulp(transform.getUnit(i));
-            change += spacing
-                    * (Math.abs(sumOfSquares.gradient()[i])
-                            + spacing * Math.abs(sumOfSquares.hessian()[i][i]));
-        }
-        return function.getRelativeError() + 4 * change / sumOfSquares.value();
-    }
-
-    private boolean leavesBox(int index, double direction) {
-        return transform.isAtBound(point, index) && direction * point[index] > 0;
-    }
-
-    private boolean isWithinTolerance(double[] trialCoefficients) {
-        for (int i = 0; i < coefficients.length; i++) {
-            double tolerance = getStepTolerance(coefficients[i], transform.getUnit(i));
-            if (Math.abs(trialCoefficients[i] - coefficients[i]) > tolerance) {
+            if (Math.abs(trialCoefficients[i].hi() - coefficients[i])
+                    > getStepTolerance(coefficients[i], transform.getScale(i))) {
                 return false;
             }
         }
         return true;
     }
 
-    static double getStepTolerance(double coefficient, double unit) {
-        return RELATIVE_STEP_TOLERANCE * Math.abs(coefficient) + ABSOLUTE_STEP_TOLERANCE * unit;
-    }
-
-    private static int[] removeIf(int[] indexes, IntPredicate predicate) {
-        return Arrays.stream(indexes).filter(predicate.negate()).toArray();
+    static double getStepTolerance(double coefficient, double scale) {
+        return RELATIVE_STEP_TOLERANCE * Math.abs(coefficient) + ABSOLUTE_STEP_TOLERANCE * Math.abs(scale);
     }
 }

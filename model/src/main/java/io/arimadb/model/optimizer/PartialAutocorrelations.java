@@ -1,6 +1,8 @@
 package io.arimadb.model.optimizer;
 
+import io.arimadb.model.DoubleDoubles;
 import java.util.Arrays;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * The Durbin-Levinson map from partial autocorrelations to the coefficients {@code a} of the polynomial
@@ -8,95 +10,94 @@ import java.util.Arrays;
  * every partial autocorrelation is between -1 and 1.
  */
 public final class PartialAutocorrelations {
-    private final double[] partials;
+    private final DD[] partials;
 
-    /** Element {@code m} holds the coefficients of degree {@code m}. */
-    private final double[][] coefficients;
+    /** Element {@code [m][i]} is the derivative of the coefficients of degree {@code m} by {@code partials[i]}. */
+    private final DD[][][] derivatives;
 
-    /** Element {@code [m][i]} is the derivative of {@code coefficients[m]} with respect to {@code partials[i]}. */
-    private final double[][][] derivatives;
-
-    PartialAutocorrelations(double[] partials) {
+    PartialAutocorrelations(DD[] partials) {
         this.partials = partials;
-        coefficients = new double[partials.length + 1][];
-        derivatives = new double[partials.length + 1][][];
-        coefficients[0] = new double[0];
+        derivatives = new DD[partials.length + 1][][];
+        DD[] coefficients = {};
         for (int m = 0; m < partials.length; m++) {
-            coefficients[m + 1] = increaseDegree(coefficients[m], partials[m]);
-            derivatives[m + 1] = new double[m + 1][];
-            double[] lastDerivative = new double[m + 1];
+            derivatives[m + 1] = new DD[m + 1][];
+            DD[] lastDerivative = new DD[m + 1];
             for (int i = 0; i < m; i++) {
                 derivatives[m + 1][i] = subtractReversed(derivatives[m][i], m, partials[m]);
-                lastDerivative[i] = -coefficients[m][m - 1 - i];
+                lastDerivative[i] = coefficients[m - 1 - i].negate();
             }
-            lastDerivative[m] = 1;
+            lastDerivative[m] = DD.ONE;
             derivatives[m + 1][m] = lastDerivative;
+            coefficients = increaseDegree(coefficients, partials[m]);
         }
     }
 
     /** Returns the partial autocorrelations from lag 1, given the autocovariances from lag 0. */
     public static double[] fromAutocovariances(double[] autocovariances) {
         double[] partials = new double[autocovariances.length - 1];
-        double[] predictor = {};
+        DD[] predictor = {};
         double errorVariance = autocovariances[0];
         for (int m = 0; m < partials.length; m++) {
             double covariance = autocovariances[m + 1];
             for (int i = 0; i < m; i++) {
-                covariance -= predictor[i] * autocovariances[m - i];
+                covariance -= predictor[i].hi() * autocovariances[m - i];
             }
             partials[m] = covariance / errorVariance;
             errorVariance *= (1 - partials[m]) * (1 + partials[m]);
-            predictor = increaseDegree(predictor, partials[m]);
+            predictor = increaseDegree(predictor, DD.of(partials[m]));
         }
         return partials;
     }
 
-    /** One Durbin-Levinson step: returns the coefficients of the next degree. */
-    private static double[] increaseDegree(double[] coefficients, double partial) {
-        double[] next = subtractReversed(coefficients, coefficients.length, partial);
-        next[coefficients.length] = partial;
-        return next;
-    }
-
     /** Returns whether every inverse root of the polynomial has a modulus below {@code radius} (Schur-Cohn test). */
     public static boolean hasInverseRootsWithin(double[] coefficients, double radius) {
-        double[] scaled = new double[coefficients.length];
+        DD[] scaled = new DD[coefficients.length];
         double power = 1;
         for (int i = 0; i < scaled.length; i++) {
             power *= radius;
-            scaled[i] = coefficients[i] / power;
+            scaled[i] = DD.of(coefficients[i] / power);
         }
-        for (double partial : fromCoefficients(scaled)) {
-            if (!(Math.abs(partial) < 1)) {
+        for (DD partial : fromCoefficients(scaled)) {
+            if (!isInsideUnitInterval(partial)) {
                 return false;
             }
         }
         return true;
     }
 
+    static DD[] toCoefficients(DD[] partials) {
+        DD[] coefficients = {};
+        for (DD partial : partials) {
+            coefficients = increaseDegree(coefficients, partial);
+        }
+        return coefficients;
+    }
+
     /** The inverse map. It stops at a partial autocorrelation outside (-1, 1), and leaves the lower ones zero. */
-    static double[] fromCoefficients(double[] coefficients) {
-        double[] partials = new double[coefficients.length];
-        double[] current = coefficients;
+    static DD[] fromCoefficients(DD[] coefficients) {
+        DD[] partials = DoubleDoubles.createZeros(coefficients.length);
+        DD[] current = coefficients;
         for (int m = partials.length - 1; m >= 0; m--) {
             partials[m] = current[m];
-            if (Math.abs(partials[m]) >= 1) {
+            if (m == 0 || !isInsideUnitInterval(partials[m])) {
                 break;
             }
-            current = subtractReversed(current, m, -partials[m]);
+            current = subtractReversed(current, m, partials[m].negate());
+            DD factor = computeSquareComplement(partials[m]).reciprocal();
             for (int i = 0; i < m; i++) {
-                current[i] /= (1 - partials[m]) * (1 + partials[m]);
+                current[i] = current[i].multiply(factor);
             }
         }
         return partials;
     }
 
-    double[] getCoefficients() {
-        return coefficients[partials.length];
+    /** Returns {@code 1 - partial^2}, without cancellation. */
+    static DD computeSquareComplement(DD partial) {
+        return DD.ONE.subtract(partial).multiply(partial.add(1));
     }
 
     /** Returns the derivative of the coefficients with respect to one partial autocorrelation. */
-    double[] getDerivative(int partialIndex) {
+    DD[] getDerivative(int partialIndex) {
         return derivatives[partials.length][partialIndex];
     }
 
@@ -104,14 +105,16 @@ public final class PartialAutocorrelations {
      * Returns the Hessian of {@code sum weights[k] coefficient[k]}, by reverse accumulation. Its diagonal is zero because
      * the map is linear in each partial autocorrelation.
      */
-    double[][] computeWeightedHessian(double[] weights) {
-        double[][] hessian = new double[partials.length][partials.length];
-        double[] adjoint = weights;
+    DD[][] computeWeightedHessian(DD[] weights) {
+        DD[][] hessian = DoubleDoubles.createZeroMatrix(partials.length);
+        DD[] adjoint = weights;
         for (int m = partials.length - 1; m > 0; m--) {
+            DD[] reversed = new DD[m];
+            for (int k = 0; k < m; k++) {
+                reversed[k] = adjoint[m - 1 - k].negate();
+            }
             for (int i = 0; i < m; i++) {
-                for (int k = 0; k < m; k++) {
-                    hessian[m][i] -= adjoint[k] * derivatives[m][i][m - 1 - k];
-                }
+                hessian[m][i] = DoubleDoubles.computeDot(reversed, derivatives[m][i]);
                 hessian[i][m] = hessian[m][i];
             }
             adjoint = subtractReversed(adjoint, m, partials[m]);
@@ -119,12 +122,24 @@ public final class PartialAutocorrelations {
         return hessian;
     }
 
-    /** Subtracts {@code factor} times the reversed first {@code count} elements from them, in a copy one longer. */
-    private static double[] subtractReversed(double[] vector, int count, double factor) {
-        double[] result = Arrays.copyOf(vector, count + 1);
+    private static boolean isInsideUnitInterval(DD partial) {
+        return partial.abs().subtract(1).hi() < 0;
+    }
+
+    /** One Durbin-Levinson step: returns the coefficients of the next degree. */
+    private static DD[] increaseDegree(DD[] coefficients, DD partial) {
+        DD[] next = subtractReversed(coefficients, coefficients.length, partial);
+        next[coefficients.length] = partial;
+        return next;
+    }
+
+    /** Subtracts {@code factor} times the reversed first {@code count} elements from them, and appends a zero. */
+    private static DD[] subtractReversed(DD[] vector, int count, DD factor) {
+        DD[] result = Arrays.copyOf(vector, count + 1);
         for (int k = 0; k < count; k++) {
-            result[k] -= factor * vector[count - 1 - k];
+            result[k] = vector[k].subtract(factor.multiply(vector[count - 1 - k]));
         }
+        result[count] = DD.ZERO;
         return result;
     }
 }

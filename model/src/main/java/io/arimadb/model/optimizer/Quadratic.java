@@ -1,44 +1,75 @@
 package io.arimadb.model.optimizer;
 
-import java.util.Arrays;
-import org.hipparchus.util.MathArrays;
+import static io.arimadb.model.DoubleDoubles.computeDot;
 
-/** The second-order Taylor expansion of a function at one point. */
-public record Quadratic(double value, double[] gradient, double[][] hessian) {
-    /** Returns the expansion of the sum of two functions. */
-    public Quadratic add(Quadratic other) {
-        double[][] hessianSum = new double[hessian.length][];
-        Arrays.setAll(hessianSum, i -> MathArrays.ebeAdd(hessian[i], other.hessian[i]));
-        return new Quadratic(value + other.value, MathArrays.ebeAdd(gradient, other.gradient), hessianSum);
+import io.arimadb.model.DoubleDoubles;
+import java.util.Arrays;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * The second-order Taylor expansion of a function at one point. It is held in double-double, because the condition number
+ * of a Hessian can exceed 1e16.
+ */
+public record Quadratic(DD preciseValue, DD[] preciseGradient, DD[][] preciseHessian) {
+    public Quadratic(double value, double[] gradient, double[][] hessian) {
+        this(DD.of(value), DoubleDoubles.fromDoubles(gradient), DoubleDoubles.fromDoubles(hessian));
     }
 
-    /** Returns the change in value that the expansion predicts for {@code step}. */
-    double predictChange(double[] step) {
-        double change = 0;
-        for (int i = 0; i < step.length; i++) {
-            double slope = gradient[i];
-            for (int j = 0; j < step.length; j++) {
-                slope += 0.5 * hessian[i][j] * step[j];
-            }
-            change += slope * step[i];
-        }
-        return change;
+    public double value() {
+        return preciseValue.hi();
+    }
+
+    public double[] gradient() {
+        return DoubleDoubles.getHighParts(preciseGradient);
+    }
+
+    public double[][] hessian() {
+        return DoubleDoubles.getHighParts(preciseHessian);
+    }
+
+    /** Returns the expansion of the sum of two functions. */
+    public Quadratic add(Quadratic other) {
+        DD[][] hessianSum = new DD[getDimension()][];
+        Arrays.setAll(hessianSum, i -> addVectors(preciseHessian[i], other.preciseHessian[i]));
+        return new Quadratic(
+                preciseValue.add(other.preciseValue), addVectors(preciseGradient, other.preciseGradient), hessianSum);
+    }
+
+    /** Returns the expansion of this quadratic function at a point that is {@code step} away. */
+    public Quadratic moveBy(double[] step) {
+        DD[] vector = DoubleDoubles.fromDoubles(step);
+        DD[] gradient = new DD[step.length];
+        Arrays.setAll(gradient, i -> preciseGradient[i].add(computeDot(preciseHessian[i], vector)));
+        DD change = computeDot(preciseGradient, vector)
+                .add(computeDot(gradient, vector))
+                .multiply(0.5);
+        return new Quadratic(preciseValue.add(change), gradient, preciseHessian);
+    }
+
+    int getDimension() {
+        return preciseGradient.length;
     }
 
     /** Returns the expansion in the coordinates {@code indexes} alone. */
     Quadratic selectCoordinates(int[] indexes) {
-        double[] subGradient = new double[indexes.length];
-        double[][] subHessian = new double[indexes.length][indexes.length];
-        for (int i = 0; i < indexes.length; i++) {
-            subGradient[i] = gradient[indexes[i]];
-            for (int j = 0; j < indexes.length; j++) {
-                subHessian[i][j] = hessian[indexes[i]][indexes[j]];
-            }
-        }
-        return new Quadratic(value, subGradient, subHessian);
+        DD[][] subHessian = new DD[indexes.length][];
+        Arrays.setAll(subHessian, i -> selectElements(preciseHessian[indexes[i]], indexes));
+        return new Quadratic(preciseValue, selectElements(preciseGradient, indexes), subHessian);
     }
 
     boolean isFinite() {
-        return Double.isFinite(value + predictChange(new double[gradient.length]));
+        return moveBy(new double[getDimension()]).preciseValue.isFinite();
+    }
+
+    private static DD[] selectElements(DD[] vector, int[] indexes) {
+        DD[] selected = new DD[indexes.length];
+        Arrays.setAll(selected, i -> vector[indexes[i]]);
+        return selected;
+    }
+
+    private static DD[] addVectors(DD[] left, DD[] right) {
+        DD[] sum = new DD[left.length];
+        Arrays.setAll(sum, i -> left[i].add(right[i]));
+        return sum;
     }
 }

@@ -1,9 +1,8 @@
 package io.arimadb.model.optimizer;
 
+import io.arimadb.model.DoubleDoubles;
 import java.util.Arrays;
-import org.ejml.data.DMatrixRMaj;
-import org.ejml.dense.row.factory.LinearSolverFactory_DDRM;
-import org.ejml.interfaces.linsol.LinearSolverDense;
+import org.apache.commons.numbers.core.DD;
 
 /** Standard errors from the observed information, as R's {@code arima} defines them for conditional sum of squares. */
 public final class StandardErrors {
@@ -11,15 +10,14 @@ public final class StandardErrors {
 
     /** Returns one per coefficient; all are NaN unless the Hessian is positive definite. */
     public static double[] compute(Quadratic sumOfSquares, long differencedRowCount) {
-        int dimension = sumOfSquares.gradient().length;
-        double[] standardErrors = new double[dimension];
+        double[] standardErrors = new double[sumOfSquares.getDimension()];
         Arrays.fill(standardErrors, Double.NaN);
-        LinearSolverDense<DMatrixRMaj> solver = LinearSolverFactory_DDRM.chol(dimension);
-        if (dimension > 0 && solver.setA(new DMatrixRMaj(sumOfSquares.hessian()))) {
-            DMatrixRMaj inverse = new DMatrixRMaj(dimension, dimension);
-            solver.invert(inverse);
-            Arrays.setAll(
-                    standardErrors, i -> Math.sqrt(2 * sumOfSquares.value() / differencedRowCount * inverse.get(i, i)));
+        Cholesky factorization = new Cholesky(sumOfSquares.preciseHessian(), 0);
+        for (int i = 0; i < standardErrors.length && factorization.isPositiveDefinite(); i++) {
+            DD[] unitVector = DoubleDoubles.createZeros(standardErrors.length);
+            unitVector[i] = DD.ONE;
+            double inverseDiagonal = factorization.solveSystem(unitVector)[i].hi();
+            standardErrors[i] = Math.sqrt(2 * sumOfSquares.value() / differencedRowCount * inverseDiagonal);
         }
         return standardErrors;
     }

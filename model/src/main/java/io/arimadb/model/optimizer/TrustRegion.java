@@ -1,93 +1,119 @@
 package io.arimadb.model.optimizer;
 
-import static com.google.common.base.Verify.verify;
+import static io.arimadb.model.DoubleDoubles.computeDot;
 
-import com.google.common.primitives.Doubles;
+import io.arimadb.model.DoubleDoubles;
 import java.util.Arrays;
-import org.ejml.data.DMatrixRMaj;
-import org.ejml.dense.row.CommonOps_DDRM;
-import org.ejml.dense.row.NormOps_DDRM;
-import org.ejml.dense.row.factory.DecompositionFactory_DDRM;
-import org.ejml.dense.row.factory.LinearSolverFactory_DDRM;
-import org.ejml.interfaces.decomposition.EigenDecomposition_F64;
-import org.ejml.interfaces.linsol.LinearSolverDense;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
 
-/** Minimizes a quadratic, without a constraint or on a sphere. */
+/**
+ * Minimizes a quadratic within a radius, by the method of More and Sorensen: it searches for the shift of the Hessian's
+ * diagonal at which the Newton step is as long as the radius.
+ */
 final class TrustRegion {
-    private static final int MAX_SHIFT_ITERATION_COUNT = 100;
-    private static final double RADIUS_TOLERANCE = 1e-12;
+    private static final int MAX_FACTORIZATION_COUNT = 100;
+    private static final int INVERSE_ITERATION_COUNT = 3;
+
+    /** The relative tolerance of a step's length and of its decrease. */
+    private static final double TOLERANCE = 1e-2;
+
+    private static final double MIN_SHIFT = 1e-60;
+
+    /**
+     * The minimum within the radius.
+     *
+     * @param isNewton whether {@code step} is the unconstrained minimum
+     * @param factorization of the shifted Hessian that gave {@code step}
+     */
+    record Solution(double[] step, boolean isNewton, Cholesky factorization) {}
 
     private TrustRegion() {}
 
-    /**
-     * Returns the Newton step, or null unless the Hessian is positive definite. Cholesky is used because, unlike an
-     * eigendecomposition, it is unaffected by coordinates whose curvatures differ by many orders of magnitude.
-     */
-    static double @Nullable [] computeNewtonStep(Quadratic model) {
-        int dimension = model.gradient().length;
-        if (dimension == 0) {
-            return new double[0];
-        }
-        LinearSolverDense<DMatrixRMaj> solver = LinearSolverFactory_DDRM.chol(dimension);
-        if (!solver.setA(new DMatrixRMaj(model.hessian()))) {
-            return null;
-        }
-        DMatrixRMaj step = new DMatrixRMaj(dimension, 1);
-        solver.solve(new DMatrixRMaj(model.gradient()), step);
-        CommonOps_DDRM.changeSign(step);
-        return step.data;
-    }
-
-    /** Returns the best step of length {@code radius}, for a model whose Newton step is longer or does not exist. */
-    static double[] computeBoundaryStep(Quadratic model, double radius) {
-        int dimension = model.gradient().length;
-        EigenDecomposition_F64<DMatrixRMaj> decomposition = DecompositionFactory_DDRM.eig(dimension, true, true);
-        verify(decomposition.decompose(new DMatrixRMaj(model.hessian())), "eigendecomposition of the Hessian failed");
-        DMatrixRMaj gradient = new DMatrixRMaj(model.gradient());
-        double[] eigenvalues = new double[dimension];
-        double[] slopes = new double[dimension];
-        for (int i = 0; i < dimension; i++) {
-            eigenvalues[i] = decomposition.getEigenvalue(i).real;
-            slopes[i] = CommonOps_DDRM.dot(decomposition.getEigenVector(i), gradient);
-        }
-        double[] components = solveSecularEquation(eigenvalues, slopes, radius);
-        DMatrixRMaj step = new DMatrixRMaj(dimension, 1);
-        for (int i = 0; i < dimension; i++) {
-            CommonOps_DDRM.addEquals(step, components[i], decomposition.getEigenVector(i));
-        }
-        return step.data;
-    }
-
-    static double computeNorm(double[] vector) {
-        return NormOps_DDRM.fastNormF(DMatrixRMaj.wrap(vector.length, 1, vector));
-    }
-
-    /**
-     * Finds the shift of the eigenvalues at which the step has length {@code radius}, by Newton's method on the
-     * reciprocal length, which converges monotonically from below (More and Sorensen).
-     */
-    private static double[] solveSecularEquation(double[] eigenvalues, double[] slopes, double radius) {
-        double lowest = Doubles.min(eigenvalues);
-        int lowestIndex = Doubles.indexOf(eigenvalues, lowest);
-        // A tiny slope along the lowest eigenvector removes the "hard case", in which no shift reaches the radius.
-        slopes[lowestIndex] = Math.copySign(Math.max(Math.abs(slopes[lowestIndex]), 1e-100), slopes[lowestIndex]);
-        double shiftedLowest = Math.abs(slopes[lowestIndex]) / radius;
-        double[] gaps = new double[slopes.length];
-        Arrays.setAll(gaps, i -> eigenvalues[i] - lowest);
-        double[] components = new double[slopes.length];
-        for (int iteration = 0; iteration < MAX_SHIFT_ITERATION_COUNT; iteration++) {
-            double weightedSquares = 0;
-            for (int i = 0; i < slopes.length; i++) {
-                components[i] = -slopes[i] / (gaps[i] + shiftedLowest);
-                weightedSquares += components[i] * components[i] / (gaps[i] + shiftedLowest);
+    static Solution solveSubproblem(Quadratic model, double radius) {
+        double lowerShift = 0;
+        double upperShift = boundShift(model, radius);
+        double growth = 2;
+        double shift = 0;
+        for (int count = 0; count < MAX_FACTORIZATION_COUNT; count++) {
+            Cholesky factorization = new Cholesky(model.preciseHessian(), shift);
+            if (!factorization.isPositiveDefinite()) {
+                lowerShift = Math.max(MIN_SHIFT, shift - factorization.boundLowestEigenvalue());
+                growth *= growth;
+                shift = Math.sqrt(lowerShift * Math.min(upperShift, growth * lowerShift));
+                continue;
             }
-            double length = computeNorm(components);
-            if (length <= radius * (1 + RADIUS_TOLERANCE)) {
-                break;
+            DD[] ascent = factorization.solveSystem(model.preciseGradient());
+            double[] step = MathArrays.scale(-1, DoubleDoubles.getHighParts(ascent));
+            double length = MathArrays.safeNorm(step);
+            boolean isNewton = shift == 0 && length <= radius;
+            if (isNewton || Math.abs(length - radius) <= TOLERANCE * radius) {
+                return new Solution(step, isNewton, factorization);
             }
-            shiftedLowest += (length / radius - 1) * length * length / weightedSquares;
+            // Newton's method on the reciprocal length converges monotonically from below.
+            double nextShift = shift
+                    + (length / radius - 1)
+                            * length
+                            * length
+                            / computeDot(ascent, factorization.solveSystem(ascent))
+                                    .hi();
+            if (length > radius) {
+                lowerShift = shift;
+            } else {
+                // The "hard case": the gradient may be too small along the lowest eigenvector to reach the radius.
+                Eigenpair lowest = findLowestEigenpair(factorization, step.length);
+                double distance = computeDistanceToRadius(step, lowest.vector(), radius);
+                double decreaseBound =
+                        computeDot(ascent, model.preciseGradient()).hi() + shift * radius * radius;
+                if (distance * distance * lowest.value() <= TOLERANCE * decreaseBound) {
+                    return new Solution(
+                            MathArrays.ebeAdd(step, MathArrays.scale(distance, lowest.vector())), false, factorization);
+                }
+                upperShift = shift;
+                lowerShift = Math.max(lowerShift, shift - lowest.value());
+            }
+            shift = nextShift > lowerShift ? nextShift : lowerShift + 5 * TOLERANCE * (upperShift - lowerShift);
         }
-        return components;
+        Cholesky factorization = new Cholesky(model.preciseHessian(), boundShift(model, radius));
+        double[] ascent = DoubleDoubles.getHighParts(factorization.solveSystem(model.preciseGradient()));
+        return new Solution(MathArrays.scale(-1, ascent), false, factorization);
+    }
+
+    /** Returns a shift at which, by Gershgorin's theorem, the Hessian is positive definite and the step is too short. */
+    private static double boundShift(Quadratic model, double radius) {
+        double deficit = MIN_SHIFT;
+        for (int i = 0; i < model.getDimension(); i++) {
+            double rowDeficit = 0;
+            for (int j = 0; j < model.getDimension(); j++) {
+                double element = model.preciseHessian()[i][j].hi();
+                rowDeficit += i == j ? -element + TOLERANCE * Math.abs(element) : Math.abs(element);
+            }
+            deficit = Math.max(deficit, rowDeficit);
+        }
+        return 2 * deficit + MathArrays.safeNorm(model.gradient()) / radius;
+    }
+
+    /** An approximate unit eigenvector and its Rayleigh quotient. */
+    private record Eigenpair(double[] vector, double value) {}
+
+    private static Eigenpair findLowestEigenpair(Cholesky factorization, int dimension) {
+        double[] vector = new double[dimension];
+        // Any start without symmetry will do.
+        Arrays.setAll(vector, i -> 1 / Math.sqrt(i + 2));
+        double value = 0;
+        for (int i = 0; i < INVERSE_ITERATION_COUNT; i++) {
+            double[] next = DoubleDoubles.getHighParts(factorization.solveSystem(DoubleDoubles.fromDoubles(vector)));
+            double norm = MathArrays.safeNorm(next);
+            value = MathArrays.linearCombination(vector, next) / norm / norm;
+            vector = MathArrays.scale(1 / norm, next);
+        }
+        return new Eigenpair(vector, value);
+    }
+
+    /** Returns the multiple of the unit vector {@code direction} of least magnitude that takes {@code step} to the radius. */
+    private static double computeDistanceToRadius(double[] step, double[] direction, double radius) {
+        double projection = MathArrays.linearCombination(step, direction);
+        double remainder = radius * radius - MathArrays.linearCombination(step, step);
+        return remainder / (projection + Math.copySign(Math.sqrt(projection * projection + remainder), projection));
     }
 }

@@ -3,12 +3,16 @@ package io.arimadb.model.iteration;
 import static io.arimadb.model.kernel.DerivativeOrder.GRADIENT;
 import static io.arimadb.model.kernel.DerivativeOrder.HESSIAN;
 import static io.arimadb.model.kernel.DerivativeOrder.VALUE;
+import static io.arimadb.model.kernel.Precision.COMPENSATED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
@@ -22,6 +26,8 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.TaskResult;
 import java.lang.foreign.MemorySegment;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +35,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -70,6 +77,47 @@ class ChunkedObjectiveTest {
                 assertClose(objective.evaluate(coefficients, HESSIAN), expected, tolerance);
             }
         }
+    }
+
+    /** The tolerance of each case, which rounding in doubles sets, shrinks by 10 digits. */
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listCases")
+    void compensatedSumsMatchAtAnyChunkCount(Order order, double tolerance, double[] coefficients) {
+        double[] values = generateNoise(20_003);
+        DD[] numbers = DoubleDoubles.fromDoubles(coefficients);
+        Evaluation expected =
+                new SequentialObjective(MemorySegment.ofArray(values), order).evaluate(numbers, HESSIAN, COMPENSATED);
+        assertClose(expected, evaluateSequentially(values, order, coefficients), tolerance);
+        for (int chunkCount : new int[] {1, 7, 400}) {
+            Objective objective = new ChunkedObjective(
+                    LocalSeries.of(values, chunkCount), order, FitOptions.DEFAULT, PassListener.NONE);
+            assertClose(objective.evaluate(numbers, HESSIAN, COMPENSATED), expected, 1e-10 * tolerance);
+        }
+    }
+
+    @Test
+    void compensatedSseMatchesDecimalArithmetic() {
+        double[] values = generateNoise(3000);
+        DD[] coefficients = {DD.ofSum(0.3, 1e-18), DD.ofSum(-0.9999, 1e-17), DD.ofSum(0.1, -1e-19)};
+        BigDecimal previous = null;
+        BigDecimal residual = BigDecimal.ZERO;
+        BigDecimal expected = BigDecimal.ZERO;
+        for (int t = 1; t < values.length; t++) {
+            BigDecimal centered = new BigDecimal(values[t])
+                    .subtract(new BigDecimal(values[t - 1]))
+                    .subtract(coefficients[2].bigDecimalValue());
+            if (previous != null) {
+                residual = centered.subtract(previous.multiply(coefficients[0].bigDecimalValue()))
+                        .subtract(residual.multiply(coefficients[1].bigDecimalValue()), new MathContext(50));
+                expected = expected.add(residual.pow(2));
+            }
+            previous = centered;
+        }
+        DD actual = new ChunkedObjective(
+                        LocalSeries.of(values, 7), OVER_DIFFERENCED, FitOptions.DEFAULT, PassListener.NONE)
+                .evaluate(coefficients, VALUE, COMPENSATED)
+                .preciseSse();
+        assertThat(actual.bigDecimalValue()).isCloseTo(expected, within(expected.movePointLeft(27)));
     }
 
     @Property(seed = "1", tries = 150)
@@ -140,13 +188,18 @@ class ChunkedObjectiveTest {
     }
 
     @Test
-    void failsWhenChunksIgnoreTheirStartStates() {
+    void detectsThatChunksIgnoreTheirStartStates() {
         LocalSeries rows = LocalSeries.of(generateNoise(20_000), 50);
         InterceptedSeries series = new InterceptedSeries(rows, (task, _) -> rows.runTask(task, List.of()));
         Objective objective = new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, PassListener.NONE);
-        assertThatThrownBy(() -> objective.evaluate(NEAR_UNIT_ROOT, GRADIENT))
+        assertThat(objective.evaluate(NEAR_UNIT_ROOT, GRADIENT).boundaryMismatch())
+                .isInfinite();
+        assertThatThrownBy(() -> Estimator.fit(series, OVER_DIFFERENCED, UNSEEDED, FitListener.NONE))
                 .isInstanceOf(ArimadbException.class)
-                .hasMessageContaining("boundary states of order (1,1,1) did not settle");
+                .hasMessageContaining("order (1,1,1) did not converge");
+        assertThatThrownBy(() -> ResidualPlan.prepare(series, OVER_DIFFERENCED, NEAR_UNIT_ROOT))
+                .isInstanceOf(ArimadbException.class)
+                .hasMessageContaining("boundary states of order (1,1,1) did not converge");
     }
 
     @Test
@@ -261,19 +314,27 @@ class ChunkedObjectiveTest {
 
     /** Compares each derivative that {@code actual} has, relative to the scale that the Hessian's diagonal gives it. */
     private static void assertClose(Evaluation actual, Evaluation expected, double tolerance) {
-        assertThat(actual.sse()).isCloseTo(expected.sse(), within(tolerance * expected.sse()));
+        assertNumberClose(actual.preciseSse(), expected.preciseSse(), tolerance * expected.sse());
         double norm = Math.sqrt(expected.sse());
         double[] scales = new double[expected.gradient().length];
         Arrays.setAll(scales, i -> norm + Math.sqrt(Math.abs(expected.hessian()[i][i])));
         for (int row = 0; row < actual.gradient().length; row++) {
-            assertThat(actual.gradient()[row])
-                    .isCloseTo(expected.gradient()[row], within(tolerance * norm * scales[row]));
-            for (int column = 0; column < actual.hessian().length; column++) {
-                assertThat(actual.hessian()[row][column])
-                        .isCloseTo(expected.hessian()[row][column], within(tolerance * scales[row] * scales[column]));
+            assertNumberClose(
+                    actual.preciseGradient()[row], expected.preciseGradient()[row], tolerance * norm * scales[row]);
+            for (int column = 0; column < actual.preciseHessian().length; column++) {
+                assertNumberClose(
+                        actual.preciseHessian()[row][column],
+                        expected.preciseHessian()[row][column],
+                        tolerance * scales[row] * scales[column]);
             }
         }
         assertElementsClose(actual.lastResiduals(), expected.lastResiduals(), tolerance * norm);
+    }
+
+    private static void assertNumberClose(DD actual, DD expected, double tolerance) {
+        assertThat(Math.abs(actual.subtract(expected).hi()))
+                .as("difference from %s", expected)
+                .isLessThanOrEqualTo(tolerance);
     }
 
     private static void assertElementsClose(double[] actual, double[] expected, double tolerance) {

@@ -1,11 +1,13 @@
 package io.arimadb.model.iteration;
 
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.apache.commons.numbers.core.DD;
 import org.hipparchus.analysis.differentiation.DSFactory;
 import org.hipparchus.analysis.differentiation.DerivativeStructure;
 
@@ -85,6 +87,11 @@ final class TextbookObjective {
                 orders[column]--;
             }
         }
-        return new Evaluation(sse.getValue(), gradient, hessian, lastResiduals, 0);
+        return new Evaluation(
+                DD.of(sse.getValue()),
+                DoubleDoubles.fromDoubles(gradient),
+                DoubleDoubles.fromDoubles(hessian),
+                lastResiduals,
+                0);
     }
 }

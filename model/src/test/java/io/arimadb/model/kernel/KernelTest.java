@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -28,11 +30,11 @@ class KernelTest {
             "(0,0,0); (3,1,0); (2,1,2); (0,2,6); (12,0,1); (14,1,17); (2,0,1)(1,0,1)[3](0,1,1)[21]; (0,1,2)(2,0,2)[2]");
     private static final int[] EDGE_ROW_COUNTS = {1, 127, 160, 1023, 1024, 1031, 8191, 8192, 8201};
 
-    @Property(seed = "1", tries = 60)
-    void vectorKernelsMatchScalarTwinBitForBit(@ForAll long seed) {
+    @Property(seed = "1", tries = 100)
+    void vectorKernelsMatchScalarTwinBitForBit(@ForAll long seed, @ForAll Precision precision) {
         Random random = new Random(seed);
         ChunkValues chunk = createChunk(random, EDGE_ROW_COUNTS[random.nextInt(EDGE_ROW_COUNTS.length)]);
-        List<TaskInput> inputs = List.of(createInput(random, ORDERS.get(random.nextInt(ORDERS.size()))));
+        List<TaskInput> inputs = List.of(createInput(random, ORDERS.get(random.nextInt(ORDERS.size())), precision));
         double[] expected = evaluateTasks(chunk, inputs, KernelKind.SCALAR);
         assertThat(expected[0]).isPositive().isFinite();
         assertThat(evaluateTasks(chunk, inputs, KernelKind.GENERIC)).isEqualTo(expected);
@@ -100,17 +102,23 @@ class KernelTest {
     }
 
     private static List<TaskInput> createInputs(Random random) {
-        return ORDERS.stream().map(order -> createInput(random, order)).toList();
+        return ORDERS.stream()
+                .flatMap(order -> Stream.of(Precision.values()).map(precision -> createInput(random, order, precision)))
+                .toList();
     }
 
-    private static TaskInput createInput(Random random, Order order) {
+    private static TaskInput createInput(Random random, Order order, Precision precision) {
         double bound = 1.0 / Math.max(2, order.factors().getFirst().q());
         double[] coefficients = random.doubles(order.getCoefficientCount() + random.nextInt(2), -bound, bound)
                 .toArray();
         Recurrence recurrence = new Recurrence(
-                order, coefficients, List.of(DerivativeOrder.values()).get(random.nextInt(3)));
+                order,
+                DoubleDoubles.fromDoubles(coefficients),
+                List.of(DerivativeOrder.values()).get(random.nextInt(3)),
+                precision);
+        int seedingCount = precision == Precision.DOUBLE ? 3 : 2;
         RecurrenceTask task = RecurrenceTask.of(
-                recurrence, 1L << 34, List.of(Seeding.values()).get(random.nextInt(3)));
+                recurrence, 1L << 34, List.of(Seeding.values()).get(random.nextInt(seedingCount)));
         long firstRowIndex = random.nextBoolean() ? order.getConditioningRowCount() : 1L << 33;
         // Tasks belong to one of two snapshots, whose rows before the chunk differ.
         double[] history = new Random(random.nextInt(2))

@@ -1,0 +1,82 @@
+package io.arimadb.model;
+
+import java.util.Arrays;
+import org.apache.commons.numbers.core.DD;
+
+/** Operations on vectors of double-double numbers. */
+public final class DoubleDoubles {
+    private DoubleDoubles() {}
+
+    public static DD[] createZeros(int length) {
+        DD[] zeros = new DD[length];
+        Arrays.fill(zeros, DD.ZERO);
+        return zeros;
+    }
+
+    public static DD[][] createZeroMatrix(int dimension) {
+        DD[][] zeros = new DD[dimension][];
+        Arrays.setAll(zeros, _ -> createZeros(dimension));
+        return zeros;
+    }
+
+    public static DD[] fromDoubles(double[] values) {
+        DD[] numbers = new DD[values.length];
+        Arrays.setAll(numbers, i -> DD.of(values[i]));
+        return numbers;
+    }
+
+    public static DD[][] fromDoubles(double[][] matrix) {
+        DD[][] numbers = new DD[matrix.length][];
+        Arrays.setAll(numbers, i -> fromDoubles(matrix[i]));
+        return numbers;
+    }
+
+    /** Returns the nearest doubles. */
+    public static double[] getHighParts(DD[] numbers) {
+        double[] parts = new double[numbers.length];
+        Arrays.setAll(parts, i -> numbers[i].hi());
+        return parts;
+    }
+
+    public static double[][] getHighParts(DD[][] matrix) {
+        double[][] parts = new double[matrix.length][];
+        Arrays.setAll(parts, i -> getHighParts(matrix[i]));
+        return parts;
+    }
+
+    public static double[] getLowParts(DD[] numbers) {
+        double[] parts = new double[numbers.length];
+        Arrays.setAll(parts, i -> numbers[i].lo());
+        return parts;
+    }
+
+    public static DD computeDot(DD[] left, DD[] right) {
+        return computeDot(left, right, 0, left.length);
+    }
+
+    /** Sums the products in an index range. Unlike a loop over {@link DD}'s operations, it normalizes only once. */
+    public static DD computeDot(DD[] left, DD[] right, int firstIndex, int endIndex) {
+        double sum = 0;
+        double error = 0;
+        for (int i = firstIndex; i < endIndex; i++) {
+            double product = left[i].hi() * right[i].hi();
+            error += getProductError(left[i].hi(), left[i].lo(), right[i].hi(), right[i].lo())
+                    + getSumError(sum, product);
+            sum += product;
+        }
+        return DD.ofSum(sum, error);
+    }
+
+    /** Returns {@code left + right} minus its rounded value, exactly (Knuth's two-sum). */
+    public static double getSumError(double left, double right) {
+        double sum = left + right;
+        double rightPart = sum - left;
+        return (left - (sum - rightPart)) + (right - rightPart);
+    }
+
+    /** Returns the product of two double-double numbers minus the rounded product of their high parts. */
+    public static double getProductError(double leftHigh, double leftLow, double rightHigh, double rightLow) {
+        double highError = Math.fma(leftHigh, rightHigh, -(leftHigh * rightHigh));
+        return Math.fma(leftLow, rightHigh, Math.fma(leftHigh, rightLow, highError));
+    }
+}
