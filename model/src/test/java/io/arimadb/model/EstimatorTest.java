@@ -77,7 +77,7 @@ class EstimatorTest {
         double[] values = TestSeries.applyFactor(simulateAr1(500, 3), 1, 1.01, 0);
         FittedModel model = fitChunked(values, "(1,0,0)", FitOptions.DEFAULT.withIncludeMean(false), 7);
         assertThat(model.atBoundary()).isTrue();
-        assertThat(model.coefficients()).containsExactly(new double[] {1 - 1.0 / 500}, within(1e-15));
+        assertThat(model.coefficients()).containsExactly(new double[] {1 - 1e-6}, within(1e-15));
     }
 
     /** With a first value of zero, the MA coefficient -1 recovers the white noise exactly. */

@@ -11,16 +11,18 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
+import io.arimadb.model.RowIteration;
+import io.arimadb.model.RowIteration.HessianSource;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
@@ -194,9 +196,15 @@ class ChunkedObjectiveTest {
         Objective objective = new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, PassListener.NONE);
         assertThat(objective.evaluate(NEAR_UNIT_ROOT, GRADIENT).boundaryMismatch())
                 .isInfinite();
-        assertThatThrownBy(() -> Estimator.fit(series, OVER_DIFFERENCED, UNSEEDED, FitListener.NONE))
-                .isInstanceOf(ArimadbException.class)
-                .hasMessageContaining("order (1,1,1) did not converge");
+        ParameterTransform transform = ParameterTransform.create(OVER_DIFFERENCED, false, 0, 1, 20_000);
+        RowIteration.Result result = RowIteration.minimize(
+                listener -> new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, listener),
+                20_000,
+                transform,
+                transform.toPoint(NEAR_UNIT_ROOT),
+                HessianSource.NONE,
+                FitListener.NONE);
+        assertThat(result.converged()).isFalse();
         assertThatThrownBy(() -> ResidualPlan.prepare(series, OVER_DIFFERENCED, NEAR_UNIT_ROOT))
                 .isInstanceOf(ArimadbException.class)
                 .hasMessageContaining("boundary states of order (1,1,1) did not converge");
