@@ -3,16 +3,21 @@ package io.arimadb.testing;
 import io.arimadb.cli.Main;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.testing.fault.FaultKind;
+import io.arimadb.testing.fault.FaultOptions;
 import io.arimadb.testing.fault.FaultRun;
 import io.arimadb.testing.history.HistoryChecker;
 import io.arimadb.testing.history.Verdict;
 import io.arimadb.testing.history.Workload;
 import io.arimadb.testing.history.WorkloadOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +43,8 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(
             names = "--duration",
             paramLabel = "SECONDS",
-            description = "Length of each workload (default: ${DEFAULT-VALUE}).")
+            description =
+                    "Length of each workload; a local run also lasts until every kind of fault has had as many rounds as the others (default: ${DEFAULT-VALUE}).")
     int durationSeconds = 120;
 
     @Option(
@@ -55,6 +61,20 @@ public final class CheckCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Workers of the local cluster (default: ${DEFAULT-VALUE}).")
     int workerCount = 5;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Faults of the local cluster: ${COMPLETION-CANDIDATES} (default: all).")
+    List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+    @Option(
+            names = "--installation",
+            paramLabel = "DIR",
+            description = "A built checkout or a release whose servers form the local cluster (default: this one).")
+    @Nullable
+    Path installation;
 
     @Option(
             names = "--connect",
@@ -78,7 +98,9 @@ public final class CheckCommand implements Callable<Integer> {
             WorkloadOptions options =
                     new WorkloadOptions(seed, Duration.ofSeconds(durationSeconds), rowCount, clientCount);
             System.out.println("Seed " + seed);
-            Verdict verdict = connect ? checkRunningCluster(options) : FaultRun.checkLocalCluster(options, workerCount);
+            Verdict verdict = connect
+                    ? checkRunningCluster(options)
+                    : FaultRun.checkLocalCluster(options, new FaultOptions(faultKinds, workerCount, installation));
             System.out.println(verdict);
             if (!verdict.violations().isEmpty()) {
                 return 1;

@@ -53,6 +53,19 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Calls {@code initializer} with the cluster's directory before any process starts, to write nodes' files. */
     public static ProcessCluster start(ClusterOptions options, LaunchSettings settings, Consumer<Path> initializer) {
+        ProcessCluster result = configure(options, settings, initializer);
+        try {
+            result.startStoppedNodes();
+            return result;
+        } catch (RuntimeException e) {
+            result.close();
+            throw e;
+        }
+    }
+
+    /** Like {@link #start(ClusterOptions, LaunchSettings, Consumer)}, but starts no process. */
+    public static ProcessCluster configure(
+            ClusterOptions options, LaunchSettings settings, Consumer<Path> initializer) {
         ProcessCluster result;
         try {
             Path directory = Files.createTempDirectory("arimadb-cluster-");
@@ -64,13 +77,7 @@ public final class ProcessCluster implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         Runtime.getRuntime().addShutdownHook(new Thread(result::close));
-        try {
-            result.startStoppedNodes();
-            return result;
-        } catch (RuntimeException e) {
-            result.close();
-            throw e;
-        }
+        return result;
     }
 
     /** Launches the nodes that are down, and waits until the whole cluster is ready. No node may be paused. */

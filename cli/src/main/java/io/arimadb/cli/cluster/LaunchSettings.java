@@ -28,6 +28,11 @@ public interface LaunchSettings {
         return boundPort;
     }
 
+    /** Returns the class path of the processes, which may be that of another installation. */
+    default String getClassPath() {
+        return System.getProperty("java.class.path");
+    }
+
     /** Returns JVM options that override all others at the next launch of {@code node}. */
     default List<String> getJavaOptions(NodeSpec node) {
         return List.of();

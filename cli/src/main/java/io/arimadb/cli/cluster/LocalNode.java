@@ -80,7 +80,7 @@ public final class LocalNode {
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
             // As an argument, the class path would exceed the 4 KiB of a command line that findProcess can read.
-            builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            builder.environment().put("CLASSPATH", commands.settings().getClassPath());
             Process process = builder.start();
             child = process;
             Files.writeString(getPidFile(), process.pid() + "\n");

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.testing.ProcessNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,19 +28,38 @@ final class DiskFaults {
         replaceDirectory(node.getDataDirectory(), getBackupDirectory(node));
     }
 
-    static void eraseDisk(ProcessNode node) throws IOException {
-        MoreFiles.deleteDirectoryContents(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    static void copyDisk(ProcessNode source, ProcessNode target) throws IOException {
+        replaceDirectory(target.getDataDirectory(), source.getDataDirectory());
+    }
+
+    static void eraseDisk(ProcessNode node) {
+        try {
+            MoreFiles.deleteDirectoryContents(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the length of {@code content} without the zeros with which logs are preallocated. */
+    static int getUsedLength(byte[] content) {
+        int usedLength = content.length;
+        while (usedLength > 0 && content[usedLength - 1] == 0) {
+            usedLength--;
+        }
+        return usedLength;
+    }
+
+    static void flipBit(Path file, int offset, RandomGenerator random) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        Files.write(file, content);
     }
 
     /** Flips a bit in, truncates or deletes about half of the files. */
     static void corruptFiles(ProcessNode node, RandomGenerator random) throws IOException {
         for (Path file : listPaths(node.getDataDirectory())) {
             byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
-            int usedLength = content.length;
-            // Logs are preallocated with zeros.
-            while (usedLength > 0 && content[usedLength - 1] == 0) {
-                usedLength--;
-            }
+            int usedLength = getUsedLength(content);
             if (usedLength == 0 || random.nextBoolean()) {
                 continue;
             }
@@ -47,10 +67,7 @@ final class DiskFaults {
             switch (random.nextInt(4)) {
                 case 0 -> Files.delete(file);
                 case 1 -> Files.write(file, Arrays.copyOf(content, offset));
-                default -> {
-                    content[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-                    Files.write(file, content);
-                }
+                default -> flipBit(file, offset, random);
             }
         }
     }

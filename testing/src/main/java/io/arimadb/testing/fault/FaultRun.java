@@ -1,10 +1,11 @@
 package io.arimadb.testing.fault;
 
-import io.arimadb.cli.client.InvalidInputException;
+import com.google.common.base.VerifyException;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.cluster.Role;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.TestLaunchSettings;
@@ -15,53 +16,92 @@ import io.arimadb.testing.history.Workload;
 import io.arimadb.testing.history.WorkloadOptions;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One checked run of the workload on a local cluster with injected faults. */
 public final class FaultRun {
-    private static final int MIN_WORKER_COUNT = 4;
+    private static final Logger LOG = LoggerFactory.getLogger(FaultRun.class);
     private static final int REFERENCE_WORKER_COUNT = 2;
 
-    private FaultRun() {}
+    private final WorkloadOptions options;
+    private final FaultOptions faults;
+
+    private FaultRun(WorkloadOptions options, FaultOptions faults) {
+        this.options = options;
+        this.faults = faults;
+    }
 
     /** The run without faults uses a new cluster of another size. */
-    public static Verdict checkLocalCluster(WorkloadOptions options, int workerCount) throws IOException, SQLException {
-        if (workerCount < MIN_WORKER_COUNT) {
-            throw new InvalidInputException("--workers must be at least %d, but is %d", MIN_WORKER_COUNT, workerCount);
-        }
-        History history = recordHistory(options, workerCount);
-        try (ProcessCluster reference = ProcessCluster.start(1, REFERENCE_WORKER_COUNT)) {
+    public static Verdict checkLocalCluster(WorkloadOptions options, FaultOptions faults)
+            throws IOException, SQLException {
+        FaultRun run = new FaultRun(options, faults);
+        History history = run.recordHistory();
+        try (ProcessCluster reference = ProcessCluster.start(
+                new ClusterOptions(0, 1, REFERENCE_WORKER_COUNT, 2, null), run.new InstallationSettings())) {
             return HistoryChecker.checkHistory(history, reference.getEndpoint());
         }
     }
 
-    private static History recordHistory(WorkloadOptions options, int workerCount) throws IOException, SQLException {
+    private History recordHistory() throws IOException, SQLException {
         try (Network network = new Network();
+                DiskHooks disks = new DiskHooks();
                 ProcessCluster cluster = ProcessCluster.start(
-                        new ClusterOptions(0, 3, workerCount, 2, 3), createSettings(network, options));
+                        new ClusterOptions(0, 3, faults.workerCount(), 2, FaultTarget.REPLICATION_FACTOR),
+                        createSettings(network, disks));
                 Workload workload = new Workload(cluster.getEndpoint(), options)) {
-            FaultSchedule schedule = new FaultSchedule(cluster, network, options.seed());
-            Future<?> clients = CompletableFuture.runAsync(workload::runClients, Thread::startVirtualThread);
-            schedule.injectFaults(options.duration());
+            FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());
+            FaultSchedule schedule = new FaultSchedule(target, workload, faults.kinds(), options.seed());
+            AtomicBoolean isInjecting = new AtomicBoolean(true);
+            Future<?> clients = CompletableFuture.runAsync(
+                    () -> workload.runClientsWhile(isInjecting::get), Thread::startVirtualThread);
+            try {
+                schedule.injectFaults(options.duration());
+                isInjecting.set(false);
+                Blocking.await(clients);
+                // A restart would hide a hang, so progress is checked before it, and durability after it.
+                workload.finishHistory();
+                schedule.replaceDisksAndRestart();
+            } catch (VerifyException | ArimadbException e) {
+                LOG.warn("The run has failed: {}", e.getMessage());
+                workload.recordTimeout(String.valueOf(e.getMessage()));
+            } finally {
+                isInjecting.set(false);
+            }
             Blocking.await(clients);
-            // A restart would hide a hang, so progress is checked before it, and durability after it.
-            workload.finishHistory();
-            schedule.replaceDisksAndRestart();
             return workload.finishHistory();
         }
     }
 
-    /** With an odd seed, the chunks exceed the workers' memory budgets, so that faults also hit spill files. */
-    private static LaunchSettings createSettings(Network network, WorkloadOptions options) {
-        return new TestLaunchSettings() {
+    private LaunchSettings createSettings(Network network, DiskHooks disks) {
+        return new InstallationSettings() {
             @Override
             public int getAdvertisedPort(@Nullable NodeSpec source, NodeSpec node, int boundPort) {
                 return network.getProxyPort(source, node, boundPort);
             }
 
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                List<String> javaOptions = new ArrayList<>();
+                if (faults.kinds().contains(FaultKind.STALLED_DISK)
+                        || faults.kinds().contains(FaultKind.FULL_DISK)) {
+                    javaOptions.addAll(disks.getJavaOptions(node));
+                }
+                if (faults.kinds().contains(FaultKind.SNAPSHOT)) {
+                    // With frequent snapshots, the faults of the other kinds meet them too.
+                    javaOptions.add("-Darimadb.snapshotIntervalEntries=500");
+                    javaOptions.add("-Darimadb.logSegmentBytes=65536");
+                }
+                return javaOptions;
+            }
+
+            /** With an odd seed, the chunks exceed the workers' memory budgets, so that faults also hit spill files. */
             @Override
             public List<String> getCommandOptions(NodeSpec node) {
                 return node.role() == Role.WORKER && options.seed() % 2 != 0
@@ -69,5 +109,14 @@ public final class FaultRun {
                         : List.of();
             }
         };
+    }
+
+    private class InstallationSettings extends TestLaunchSettings {
+        private final String classPath = faults.findClassPath().orElseGet(super::getClassPath);
+
+        @Override
+        public String getClassPath() {
+            return classPath;
+        }
     }
 }

@@ -7,10 +7,10 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** A parallel loop with its own threads, for actions that block. */
-final class Concurrently {
+public final class Concurrently {
     private Concurrently() {}
 
-    static <T> void applyToEach(List<T> items, int threadCount, Consumer<T> action) {
+    public static <T> void applyToEach(List<T> items, int threadCount, Consumer<T> action) {
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             items.stream()
                     .map(item -> executor.submit(() -> action.accept(item)))

@@ -27,6 +27,18 @@ sealed interface Event {
     /** A distinct row of {@code arima_iterations}. */
     record Pass(String table, long fitId, long chunkCount, long rowCount) implements Event {}
 
+    /** The row ids that {@code SELECT} returned with {@code condition}, and those that {@code DELETE} then removed. */
+    record Deletion(String table, String condition, Set<Long> selectedIds, Set<Long> removedIds, long reportedCount)
+            implements Event {}
+
+    /** Not a request: a node's disk was full during {@code interval}. */
+    record FullDisk(Interval interval) implements Event {
+        @Override
+        public String table() {
+            return "";
+        }
+    }
+
     record Failure(String table, Interval interval, String sqlState, String message) implements Event {}
 
     /** An operation that must succeed, and was given up. */

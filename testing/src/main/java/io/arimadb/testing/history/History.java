@@ -21,13 +21,14 @@ public final class History {
 
     /** Returns one line with the number of operations of each kind. */
     public String summarizeOperations() {
-        return "writes %s, drops %d, scans %d, searches %d, polls %d, errors by SQLSTATE %s"
+        return "writes %s, drops %d, scans %d, compared deletions %d, searches %d, polls %d, errors by SQLSTATE %s"
                 .formatted(
                         countEvents(
                                 Event.Write.class,
                                 write -> Ascii.toLowerCase(write.outcome().name())),
                         getEvents(Event.Drop.class).size(),
                         getEvents(Event.Scan.class).size(),
+                        getEvents(Event.Deletion.class).size(),
                         getEvents(Event.Submission.class).size(),
                         getEvents(Event.Poll.class).size(),
                         countEvents(Event.Failure.class, Event.Failure::sqlState));

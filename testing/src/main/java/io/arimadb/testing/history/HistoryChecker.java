@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /** Tests a history against the promises of docs/promises.md. */
 public final class HistoryChecker {
@@ -23,12 +24,14 @@ public final class HistoryChecker {
         Queue<Violation> violations = new ConcurrentLinkedQueue<>();
         history.getEvents(Event.Timeout.class)
                 .forEach(timeout -> violations.add(Violation.Kind.NO_PROGRESS.createViolation("%s", timeout)));
+        checkFullDiskErrors(history, violations::add);
         List<Runnable> slowChecks = new ArrayList<>();
         long modelCount = 0;
         for (History table : history.splitByTable()) {
             CommitTimes commitTimes = new CommitTimes(table, violations::add);
             TableChecker tableChecker = new TableChecker(table, commitTimes, violations::add);
             tableChecker.checkErrorsAndDrops();
+            tableChecker.checkDeletions();
             slowChecks.add(tableChecker::checkScans);
             for (Event.Submission search : table.getEvents(Event.Submission.class)) {
                 List<ObservedFit> fits = new PollChecker(table, search, violations::add).checkPolls();
@@ -41,5 +44,15 @@ public final class HistoryChecker {
         Concurrently.applyToEach(
                 slowChecks, Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()), Runnable::run);
         return new Verdict(history.summarizeOperations(), modelCount, List.copyOf(violations));
+    }
+
+    private static void checkFullDiskErrors(History history, Consumer<Violation> reporter) {
+        List<Event.FullDisk> fullDisks = history.getEvents(Event.FullDisk.class);
+        for (Event.Failure failure : history.getEvents(Event.Failure.class)) {
+            if (failure.sqlState().equals(SqlStates.DISK_FULL)
+                    && fullDisks.stream().noneMatch(disk -> disk.interval().overlaps(failure.interval()))) {
+                reporter.accept(Violation.Kind.UNEXPECTED_ERROR.createViolation("no disk was full during %s", failure));
+            }
+        }
     }
 }

@@ -17,6 +17,10 @@ record Interval(long start, long end) {
         return new Interval(start, readClock());
     }
 
+    boolean overlaps(Interval other) {
+        return start <= other.end && other.start <= end;
+    }
+
     /** Uses wall-clock times, for comparison with the servers' logs. */
     @Override
     public String toString() {

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.collect.ImmutableSet;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.common.Blocking;
@@ -108,21 +107,38 @@ final class SqlSession implements AutoCloseable {
         }
     }
 
+    long executeUpdate(String sql) throws SQLException {
+        return getClient().executeUpdate(sql);
+    }
+
     /** Creates and loads {@code table} in one transaction. */
     void createTable(String table, Rows rows) throws SQLException {
-        executeStatement("BEGIN; CREATE TABLE " + table + " (ts bigint, value double precision)");
+        beginTable(table);
         copyRows(table, rows);
         executeStatement("COMMIT");
     }
 
+    /** Begins a transaction and creates {@code table} in it. */
+    void beginTable(String table) throws SQLException {
+        executeStatement("BEGIN; CREATE TABLE " + table + " (ts bigint, value double precision)");
+    }
+
     void insertRows(String table, Rows rows) throws SQLException {
-        executeStatement(IntStream.range(0, rows.getCount())
+        insertRows(table, rows, 0, rows.getCount());
+    }
+
+    void insertRows(String table, Rows rows, int startIndex, int endIndex) throws SQLException {
+        executeStatement(IntStream.range(startIndex, endIndex)
                 .mapToObj(rows::formatRow)
                 .collect(joining("),(", "INSERT INTO " + table + " VALUES (", ")")));
     }
 
-    /** Sends the rows out of key order. */
     void copyRows(String table, Rows rows) throws SQLException {
+        startCopy(table, rows).endCopy();
+    }
+
+    /** Sends the rows out of key order, and leaves the COPY open. */
+    CopyIn startCopy(String table, Rows rows) throws SQLException {
         CopyIn copy = getClient().getCopyManager().copyIn("COPY " + table + " FROM STDIN (FORMAT csv, NULL 'NULL')");
         StringBuilder buffer = new StringBuilder();
         for (int index = 1; index <= rows.getCount(); index++) {
@@ -133,7 +149,7 @@ final class SqlSession implements AutoCloseable {
                 buffer.setLength(0);
             }
         }
-        copy.endCopy();
+        return copy;
     }
 
     /** Reads all rows; {@code ordered} selects the query engine's ordered scan instead of the direct one. */
@@ -142,20 +158,14 @@ final class SqlSession implements AutoCloseable {
         long start = Interval.readClock();
         String source = ordered ? "(SELECT * FROM " + table + " ORDER BY ts)" : table;
         CopyOut copy = copyManager.copyOut("COPY " + source + " TO STDOUT (FORMAT csv)");
-        ImmutableSet.Builder<Integer> changeIds = ImmutableSet.builder();
-        long rowCount = 0;
-        long checksum = 0;
+        ScanBuilder scan = new ScanBuilder(table);
         for (byte[] bytes = copy.readFromCopy(); bytes != null; bytes = copy.readFromCopy()) {
             List<String> fields = Splitter.on(',').trimResults().splitToList(new String(bytes, UTF_8));
-            int key = Integer.parseInt(fields.getFirst());
-            checksum +=
-                    Rows.hashRow(key, fields.getLast().isEmpty() ? Double.NaN : Double.parseDouble(fields.getLast()));
-            rowCount++;
-            if (key < 0) {
-                changeIds.add(-key);
-            }
+            scan.addRow(
+                    Integer.parseInt(fields.getFirst()),
+                    fields.getLast().isEmpty() ? Double.NaN : Double.parseDouble(fields.getLast()));
         }
-        return new Event.Scan(table, Interval.measureFrom(start), changeIds.build(), rowCount, checksum);
+        return scan.buildScan(Interval.measureFrom(start));
     }
 
     /** Closes the socket without notice to the server. The session remains usable. */

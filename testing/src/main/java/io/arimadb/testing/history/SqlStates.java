@@ -6,11 +6,12 @@ import java.util.Set;
 /** The meaning of errors, as docs/sql.md states it. */
 final class SqlStates {
     static final String UNDEFINED_TABLE = "42P01";
+    static final String DISK_FULL = "53100";
 
     /** The driver reports the first three when it cannot connect or loses its connection. */
     private static final Set<String> UNKNOWN_OUTCOME = Set.of("08001", "08003", "08006", "40003");
 
-    private static final Set<String> REFUSED = Set.of("40001", "53000", "57P03");
+    private static final Set<String> REFUSED = Set.of("40001", "53000", DISK_FULL, "57P03");
 
     private SqlStates() {}
 

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Checks the scans and errors of one table. */
+/** Checks the scans, deletions and errors of one table. */
 record TableChecker(History table, CommitTimes commitTimes, Consumer<Violation> reporter) {
     /** Each scan holds all rows of the writes whose markers it saw and no others, and all scans agree on one order. */
     void checkScans() {
@@ -25,6 +25,21 @@ record TableChecker(History table, CommitTimes commitTimes, Consumer<Violation> 
                         scan.table(), scan.interval(), Sets.difference(previousIds, scan.changeIds())));
             }
             previousIds = scan.changeIds();
+        }
+    }
+
+    void checkDeletions() {
+        for (Event.Deletion deletion : table.getEvents(Event.Deletion.class)) {
+            if (!deletion.removedIds().equals(deletion.selectedIds())
+                    || deletion.reportedCount() != deletion.removedIds().size()) {
+                reporter.accept(Violation.Kind.WRONG_DELETION.createViolation(
+                        "with %s, SELECT returned %d rows, but DELETE reported %d and removed %d; the ids %s differ",
+                        deletion.condition(),
+                        deletion.selectedIds().size(),
+                        deletion.reportedCount(),
+                        deletion.removedIds().size(),
+                        Sets.symmetricDifference(deletion.selectedIds(), deletion.removedIds())));
+            }
         }
     }
 

@@ -15,6 +15,7 @@ public record Violation(Kind kind, String evidence) {
         LOST_WRITE("P7"),
         UNCOMMITTED_READ("P7"),
         WRONG_ROWS("P7"),
+        WRONG_DELETION("DELETE"),
         DUPLICATE_SEARCH("request_id"),
         NO_PROGRESS("progress"),
         UNEXPECTED_ERROR("error codes");

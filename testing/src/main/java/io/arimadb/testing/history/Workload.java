@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -45,18 +46,33 @@ public final class Workload implements AutoCloseable {
     /** Returns once the duration has passed and each client's last operation has ended. */
     public void runClients() {
         long deadline = Interval.readClock() + options.duration().toNanos();
+        runClientsWhile(() -> Interval.readClock() < deadline);
+    }
+
+    /** Returns once {@code condition} is false and each client's last operation has ended. */
+    public void runClientsWhile(BooleanSupplier condition) {
         // Each search and scan costs the checker time in proportion to its rows.
         int maxDelayMillis = 100 + options.rowCount() / 2000;
         List<SplittableRandom> generators =
                 Stream.generate(seeds::split).limit(options.clientCount()).toList();
         Concurrently.applyToEach(generators, options.clientCount(), random -> {
             try (WorkloadClient client = new WorkloadClient(endpoint, events::add, random)) {
-                while (Interval.readClock() < deadline) {
+                while (condition.getAsBoolean()) {
                     runOperation(client, random);
                     Blocking.sleep(Duration.ofMillis(random.nextInt(maxDelayMillis)));
                 }
             }
         });
+    }
+
+    /** Returns a client for operations that must coincide with the steps of a fault. They join this history. */
+    public ScriptedClient openScriptedClient(RandomGenerator random) {
+        return new ScriptedClient(endpoint, names, events::add, searches::add, random);
+    }
+
+    /** Records that the cluster did not reach a state that it promises. */
+    public void recordTimeout(String message) {
+        events.add(new Event.Timeout("", message));
     }
 
     /** Requires a commit, a search and a scan to succeed on every table, and every search to finish. */

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * Generates the changes and searches of one table. A change locks its keys until its outcome is known, so concurrent
  * changes commute, and the set of committed changes determines the rows. Thread-safe.
  */
-final class WorkloadTable {
+public final class WorkloadTable {
     private static final int PERIOD = 12;
     /** The last three entries hold over-differenced and seasonal orders, whose chunks exchange the most state. */
     private static final List<String> ORDER_LISTS = List.of(

@@ -7,13 +7,16 @@ import io.arimadb.testing.history.WorkloadOptions;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The seeded run of {@code bin/arimadb check}. */
 class FaultRunTest {
     @Test
     void keepsPromisesUnderSeededFaults() throws IOException, SQLException {
-        Verdict verdict = FaultRun.checkLocalCluster(new WorkloadOptions(2, Duration.ofSeconds(60), 20_000, 8), 5);
+        Verdict verdict = FaultRun.checkLocalCluster(
+                new WorkloadOptions(2, Duration.ofSeconds(60), 20_000, 8),
+                new FaultOptions(List.of(FaultKind.CRASH), 5, null));
 
         assertThat(verdict.violations()).as(verdict.operations()).isEmpty();
         assertThat(verdict.modelCount()).isGreaterThanOrEqualTo(10);

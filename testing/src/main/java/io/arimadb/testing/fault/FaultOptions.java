@@ -1,0 +1,41 @@
+package io.arimadb.testing.fault;
+
+import io.arimadb.cli.client.InvalidInputException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local cluster of a run, and its faults.
+ *
+ * @param installation the built checkout or release whose servers run; null for those on this JVM's class path
+ */
+public record FaultOptions(
+        List<FaultKind> kinds, int workerCount, @Nullable Path installation) {
+    private static final int MIN_WORKER_COUNT = 2 * FaultTarget.UNRELIABLE_WORKER_COUNT;
+
+    public FaultOptions {
+        if (kinds.isEmpty()) {
+            throw new InvalidInputException("--faults must name at least one kind");
+        }
+        if (workerCount < MIN_WORKER_COUNT) {
+            throw new InvalidInputException("--workers must be at least %d, but is %d", MIN_WORKER_COUNT, workerCount);
+        }
+    }
+
+    /** Returns the class path of the servers, or empty for that of this JVM. */
+    Optional<String> findClassPath() {
+        return Optional.ofNullable(installation)
+                .map(root -> Stream.of("target/lib", "lib")
+                                .map(root.toAbsolutePath()::resolve)
+                                .filter(directory -> Files.exists(directory.resolve("jvm.options")))
+                                .findFirst()
+                                .orElseThrow(() -> new InvalidInputException(
+                                        "--installation %s has neither lib/jvm.options nor target/lib/jvm.options",
+                                        root))
+                        + "/*");
+    }
+}

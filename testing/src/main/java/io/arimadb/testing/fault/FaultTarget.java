@@ -1,0 +1,146 @@
+package io.arimadb.testing.fault;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Verify;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ResultTable;
+import io.arimadb.cli.cluster.LaunchSettings;
+import io.arimadb.common.Blocking;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.history.Concurrently;
+import io.arimadb.worker.membership.IdentityFile;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster under test, with the steps that several faults share. A wait that exceeds its timeout throws {@link
+ * com.google.common.base.VerifyException}.
+ *
+ * @param plainSettings launches processes of the same installation without proxies or disk hooks
+ */
+record FaultTarget(ProcessCluster cluster, Network network, DiskHooks disks, LaunchSettings plainSettings) {
+    static final int REPLICATION_FACTOR = 3;
+    static final int UNRELIABLE_WORKER_COUNT = REPLICATION_FACTOR - 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(FaultTarget.class);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(4);
+    private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    List<ProcessNode> getNodes() {
+        return ImmutableList.copyOf(Iterables.concat(cluster.getCoordinators(), cluster.getWorkers()));
+    }
+
+    static int readWorkerId(ProcessNode worker) {
+        return IdentityFile.readWorkerId(worker.getDataDirectory()).orElseThrow();
+    }
+
+    /** Returns the workers with the lowest ids, which hold all replicas of many blocks. */
+    List<ProcessNode> getFirstReplicaGroup() {
+        return cluster.getWorkers().stream()
+                .sorted(Comparator.comparingInt(FaultTarget::readWorkerId))
+                .limit(REPLICATION_FACTOR)
+                .toList();
+    }
+
+    void ensureWorkerCount(int workerCount) throws IOException {
+        int missingCount = workerCount - cluster.getWorkers().size();
+        if (missingCount > 0) {
+            LOG.info("ADD {} workers", missingCount);
+            cluster.addWorkers(missingCount);
+        }
+    }
+
+    /** Returns the first coordinator if no leader is known. */
+    ProcessNode findLeader() {
+        List<ProcessNode> coordinators = cluster.getCoordinators();
+        try {
+            List<Number> leaderIds = executeQuery(
+                            "SELECT coordinator_id FROM arimadb_coordinators WHERE role = 'leader'",
+                            Duration.ofSeconds(2))
+                    .getColumn("coordinator_id", Number.class);
+            return coordinators.get(
+                    leaderIds.isEmpty() ? 0 : leaderIds.getFirst().intValue());
+        } catch (SQLException e) {
+            return coordinators.getFirst();
+        }
+    }
+
+    void checkNodesAreRunning() {
+        for (ProcessNode node : getNodes()) {
+            Verify.verify(node.isRunning(), "%s exited by itself; its log is %s", node, node.getLogFile());
+        }
+    }
+
+    /** Starts the nodes that are down, and waits until any minority of coordinators and any two workers may be lost. */
+    void waitForRecovery() {
+        network.setFault(NetworkFault.NONE);
+        cluster.startStoppedNodes();
+        waitForRepair();
+    }
+
+    void waitForRepair() {
+        waitForNoRows("SELECT * FROM arimadb_replication WHERE under_replicated_block_count > 0");
+    }
+
+    void waitForNoRows(String sql) {
+        waitForNoProblem(() -> {
+            try {
+                return Optional.of(executeQuery(sql, QUERY_TIMEOUT).rows())
+                        .filter(rows -> !rows.isEmpty())
+                        .map(rows -> sql + " returns " + rows);
+            } catch (SQLException e) {
+                return Optional.of(sql + " fails: " + e.getMessage());
+            }
+        });
+    }
+
+    /** Waits until {@code problemFinder} returns empty instead of the description of a problem. */
+    static void waitForNoProblem(Supplier<Optional<String>> problemFinder) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        for (Optional<String> problem = problemFinder.get(); problem.isPresent(); problem = problemFinder.get()) {
+            Verify.verify(
+                    stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) < 0, "after %s, %s", stopwatch, problem.get());
+            Blocking.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Kills all {@code nodes} at once. */
+    static void killNodes(List<ProcessNode> nodes) {
+        LOG.info("KILL {}", nodes);
+        Concurrently.applyToEach(nodes, nodes.size(), ProcessNode::kill);
+    }
+
+    /** Kills all {@code nodes} at once, and empties their disks. */
+    static void destroyNodes(List<ProcessNode> nodes) {
+        killNodes(nodes);
+        LOG.info("EMPTY_DISK {}", nodes);
+        nodes.forEach(DiskFaults::eraseDisk);
+    }
+
+    /** Returns the ids of the workers that have not been removed. */
+    List<Integer> listWorkerIds() throws SQLException {
+        return executeQuery("SELECT worker_id FROM arimadb_workers", QUERY_TIMEOUT)
+                .getColumn("worker_id", Number.class)
+                .stream()
+                .map(Number::intValue)
+                .toList();
+    }
+
+    private ResultTable executeQuery(String sql, Duration timeout) throws SQLException {
+        try (Client client = new Client(cluster.connect())) {
+            client.connection().setNetworkTimeout(Runnable::run, (int) timeout.toMillis());
+            return client.executeQuery(sql);
+        }
+    }
+}
