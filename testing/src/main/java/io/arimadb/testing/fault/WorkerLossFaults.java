@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerator random) {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerLossFaults.class);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    /** Compaction can make all committed blocks healthy before the documented delay of repair has passed. */
+    private static final Duration REPAIR_DELAY = Duration.ofSeconds(65);
     /** Two full blocks, and enough further rows to push them through the buffers of the COPY. */
     private static final int COPY_ROW_COUNT = BlockEncoder.MAX_ROW_COUNT * 5 / 2;
 
@@ -40,6 +42,7 @@ record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerat
                 COPY_ROW_COUNT,
                 () -> client.insertAround(() -> {
                     destroyNodes(group.subList(1, group.size()));
+                    Blocking.sleep(REPAIR_DELAY);
                     target.waitForRepair();
                     destroyNodes(group.subList(0, 1));
                     Blocking.sleep(Duration.ofMillis(random.nextInt(10_000)));
