@@ -41,12 +41,8 @@ final class DiskHooks implements AutoCloseable {
     DiskHooks() throws IOException {
         directory = Files.createTempDirectory("arimadb-disks-");
         writeClass(FileChannelHook.class.getName(), readClass(FileChannelHook.class.getName()));
-        ClassFile classFile = ClassFile.of();
-        writeClass(
-                CHANNEL_CLASS,
-                classFile.transformClass(
-                        classFile.parse(readClass(CHANNEL_CLASS)),
-                        insertHook("write", "interceptWrite").andThen(insertHook("force", "interceptForce"))));
+        byte[] channelClass = insertHook(readClass(CHANNEL_CLASS), "write", "interceptWrite");
+        writeClass(CHANNEL_CLASS, insertHook(channelClass, "force", "interceptForce"));
     }
 
     List<String> getJavaOptions(NodeSpec node) {
@@ -82,8 +78,8 @@ final class DiskHooks implements AutoCloseable {
     }
 
     /** Makes each overload of the channel's {@code methodName} start by passing its file's path to {@code hookName}. */
-    private static ClassTransform insertHook(String methodName, String hookName) {
-        return ClassTransform.transformingMethodBodies(
+    private static byte[] insertHook(byte[] channelClass, String methodName, String hookName) {
+        ClassTransform transform = ClassTransform.transformingMethodBodies(
                 method -> method.methodName().equalsString(methodName), new CodeTransform() {
                     @Override
                     public void atStart(CodeBuilder code) {
@@ -100,6 +96,7 @@ final class DiskHooks implements AutoCloseable {
                         code.with(element);
                     }
                 });
+        return ClassFile.of().transformClass(ClassFile.of().parse(channelClass), transform);
     }
 
     private static byte[] readClass(String className) throws IOException {

@@ -101,7 +101,7 @@ public final class FaultRun {
                 return javaOptions;
             }
 
-            /** With an odd seed, the chunks exceed the workers' memory budgets, so that faults also hit spill files. */
+            // With an odd seed, the chunks exceed the workers' memory budgets, so that faults also hit spill files.
             @Override
             public List<String> getCommandOptions(NodeSpec node) {
                 return node.role() == Role.WORKER && options.seed() % 2 != 0

@@ -83,7 +83,7 @@ record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerat
         int workerId = FaultTarget.readWorkerId(worker);
         try (Client administrator = new Client(target.cluster().connect(coordinatorIndex))) {
             connected.countDown();
-            Uninterruptibles.awaitUninterruptibly(connected, CONNECT_TIMEOUT);
+            var _ = Uninterruptibles.awaitUninterruptibly(connected, CONNECT_TIMEOUT);
             administrator.executeQuery("SELECT * FROM arimadb_decommission_worker(" + workerId + ")");
             LOG.info("DECOMMISSION {}", worker);
         } catch (SQLException e) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -209,6 +210,24 @@ class HistoryCheckerTest {
         events.add(new Event.Drop(TABLE, BEFORE_SUBMISSION, Outcome.ACKNOWLEDGED));
         addScan(FIRST_READ, load);
         assertThat(findViolations()).containsExactly(Kind.LOST_WRITE);
+    }
+
+    @Test
+    void detectsDeletionThatDiffersFromSelection() {
+        events.add(new Event.Deletion(TABLE, "ts < 3", Set.of(1L, 2L), Set.of(1L, 2L), 2));
+        assertThat(findViolations()).isEmpty();
+        events.add(new Event.Deletion(TABLE, "ts < 3", Set.of(1L, 2L), Set.of(1L, 3L), 2));
+        events.add(new Event.Deletion(TABLE, "ts < 3", Set.of(1L, 2L), Set.of(1L, 2L), 1));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_DELETION, Kind.WRONG_DELETION);
+    }
+
+    @Test
+    void detectsFullDiskErrorWithoutFullDisk() {
+        events.add(new Event.FullDisk(FIRST_READ));
+        events.add(new Event.Failure(TABLE, FIRST_READ, SqlStates.DISK_FULL, "no space"));
+        assertThat(findViolations()).isEmpty();
+        events.add(new Event.Failure(TABLE, SECOND_READ, SqlStates.DISK_FULL, "no space"));
+        assertThat(findViolations()).containsExactly(Kind.UNEXPECTED_ERROR);
     }
 
     private List<Kind> findViolations() {
