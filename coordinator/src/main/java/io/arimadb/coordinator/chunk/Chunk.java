@@ -2,6 +2,7 @@ package io.arimadb.coordinator.chunk;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkItem;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public final class Chunk {
     /** The boot id of each worker at the time it received the chunk. A restart loses all chunks. */
     final Map<Integer, Long> bootIdsByHolder = new LinkedHashMap<>();
 
-    final Map<Integer, Future<?>> buildsByWorker = new LinkedHashMap<>();
+    final Map<Integer, ListenableFuture<?>> buildsByWorker = new LinkedHashMap<>();
     /** Descriptions and values that were read from the chunk, by request. */
     final Cache<ChunkItem, ChunkItemResult> results = Caffeine.newBuilder()
             .executor(Runnable::run)

@@ -3,15 +3,20 @@ package io.arimadb.coordinator.chunk;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.scheduler.Scheduler;
 import java.util.Set;
 
 /** What one epoch's driver knows of the cluster. */
 public record ChunkCluster(Catalog catalog, Membership membership, ChunkClient client, long epoch) {
+    public Scheduler getScheduler() {
+        return client.getScheduler();
+    }
+
     public WorkerSet getWorkers() {
         return getWorkersExcept(Set.of());
     }
 
     WorkerSet getWorkersExcept(Set<Integer> excludedIds) {
-        return new WorkerSet(membership, client.getScheduler().getHealth(), excludedIds);
+        return new WorkerSet(membership, getScheduler().getHealth(), excludedIds);
     }
 }

@@ -1,7 +1,11 @@
 package io.arimadb.coordinator.chunk;
 
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.CopyChunksRequest;
+import io.arimadb.rpc.proto.CopyChunksResponse;
 import io.arimadb.rpc.proto.SegmentUsage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,10 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 
 /**
- * Gives each chunk a second copy on a random worker, so that a late worker's share can be hedged on many others, and
+ * Gives each chunk a second copy on a random worker, so that a straggler's share can be hedged on many others, and
  * returns chunks to a home worker that lost them. Each round, a worker sends and receives at most one small batch, which
  * leaves most of its network and processor to searches.
  */
@@ -41,14 +46,14 @@ final class ChunkCopier {
         this.registry = registry;
     }
 
-    /** Returns this round's copies, which the caller must run. */
-    List<Runnable> planCopies(WorkerSet workers) {
+    /** Starts this round's copies. One that fails is planned again in a later round. */
+    void startCopies(WorkerSet workers) {
         if (!isRoundDue()) {
-            return List.of();
+            return;
         }
         List<Integer> shuffledIds = new ArrayList<>(workers.getPlacementTargets());
         shuffledIds.removeIf(workerId -> !hasFreeMemory(workers.getStatus(workerId)));
-        Collections.shuffle(shuffledIds);
+        Collections.shuffle(shuffledIds, cluster.getScheduler().getRandom());
         SequencedSet<Integer> idleTargetIds = new LinkedHashSet<>(shuffledIds);
         Set<Integer> busySourceIds = new HashSet<>();
         Map<Integer, Batch> batchesBySource = new LinkedHashMap<>();
@@ -86,7 +91,7 @@ final class ChunkCopier {
             }
             runningBatches.addAll(batchesBySource.values());
         }
-        return List.copyOf(batchesBySource.values());
+        batchesBySource.values().forEach(Batch::startCopy);
     }
 
     /** Copies at full pace when no series is open, slowly during searches, and not during a large redistribution. */
@@ -110,7 +115,7 @@ final class ChunkCopier {
         return usedBytes < MAX_MEMORY_SHARE * worker.getMemoryBudgetBytes();
     }
 
-    private final class Batch implements Runnable {
+    private final class Batch {
         final int sourceId;
         final WorkerStatus target;
         final List<Chunk> chunks = new ArrayList<>();
@@ -128,26 +133,23 @@ final class ChunkCopier {
             }
         }
 
-        @Override
-        public void run() {
+        void startCopy() {
             CopyChunksRequest.Builder request = CopyChunksRequest.newBuilder().setSourceWorkerId(sourceId);
             chunks.forEach(chunk -> request.addIds(chunk.id));
-            try {
-                List<Boolean> copied = cluster.client()
-                        .call(target.id(), stub -> stub.copyChunks(request.build()))
-                        .getCopiedList();
-                synchronized (registry) {
-                    for (int i = 0; i < chunks.size(); i++) {
-                        if (copied.get(i)) {
-                            chunks.get(i).bootIdsByHolder.put(target.id(), target.bootId());
-                        } else {
-                            chunks.get(i).bootIdsByHolder.remove(sourceId);
-                        }
+            ListenableFuture<CopyChunksResponse> call =
+                    cluster.client().startCall(target.id(), stub -> stub.copyChunks(request.build()));
+            call.addListener(() -> finishCopy(call), directExecutor());
+        }
+
+        private void finishCopy(Future<CopyChunksResponse> call) {
+            synchronized (registry) {
+                runningBatches.remove(this);
+                for (int i = 0; call.state() == Future.State.SUCCESS && i < chunks.size(); i++) {
+                    if (call.resultNow().getCopied(i)) {
+                        chunks.get(i).bootIdsByHolder.put(target.id(), target.bootId());
+                    } else {
+                        chunks.get(i).bootIdsByHolder.remove(sourceId);
                     }
-                }
-            } finally {
-                synchronized (registry) {
-                    runningBatches.remove(this);
                 }
             }
         }

@@ -1,44 +1,64 @@
 package io.arimadb.coordinator.chunk;
 
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.Blocking;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Runs jobs on the workers that hold their chunks, whatever fails. Thread-safe. */
-public final class ChunkDispatcher {
+public final class ChunkDispatcher implements AutoCloseable {
     private final ChunkCluster cluster;
     private final ChunkPlacement placement;
+    private final int treeMergeWorkerCount;
 
-    public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry, Executor buildExecutor) {
+    public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry) {
+        this(cluster, registry, Relays.TREE_MERGE_WORKER_COUNT);
+    }
+
+    /** Sends a job through a tree of workers if its fan-out is at least {@code treeMergeWorkerCount}. */
+    public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry, int treeMergeWorkerCount) {
         this.cluster = cluster;
-        this.placement = new ChunkPlacement(cluster, registry, buildExecutor);
+        this.placement = new ChunkPlacement(cluster, registry);
+        this.treeMergeWorkerCount = treeMergeWorkerCount;
+    }
+
+    public Scheduler getScheduler() {
+        return cluster.getScheduler();
     }
 
     /** Returns, once the job is done on every chunk, the number of times that a chunk was retried or hedged. */
-    public int runJob(SeriesContext context, ChunkJob job) {
-        return new JobExecution(cluster, placement, context, job).run();
+    public ListenableFuture<Integer> startJob(SeriesContext context, ChunkJob job) {
+        ScheduledChunkJob scheduled = new ScheduledChunkJob(cluster, placement, context, job, treeMergeWorkerCount);
+        return Futures.transform(
+                getScheduler().startJob(scheduled, context.getRetryPolicy()),
+                _ -> scheduled.getRetryCount(),
+                directExecutor());
     }
 
     /** Runs one item on each chunk. {@code requestFactory} is {@link ChunkJob#createRequest}. */
-    public List<ChunkItemResult> runItems(
+    public ListenableFuture<List<ChunkItemResult>> startItems(
             SeriesContext context,
             List<Chunk> chunks,
-            Function<List<Integer>, ProcessChunksRequest.Builder> requestFactory) {
+            Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
         ChunkItemResult[] results = new ChunkItemResult[chunks.size()];
-        runJob(context, new ChunkJob() {
+        ChunkJob job = new ChunkJob() {
             @Override
             public List<Chunk> getChunks() {
                 return chunks;
             }
 
             @Override
-            public ProcessChunksRequest.Builder createRequest(List<Integer> indexes) {
+            public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
                 return requestFactory.apply(indexes);
             }
 
@@ -51,12 +71,18 @@ public final class ChunkDispatcher {
             public boolean isDone(int index) {
                 return results[index] != null;
             }
-        });
-        return List.of(results);
+        };
+        return Futures.transform(startJob(context, job), _ -> List.of(results), directExecutor());
     }
 
-    /** As {@link #runItems} for items that only read a chunk, whose results are cached with it. */
+    /** Waits for {@link #startReads}. */
     public List<ChunkItemResult> readItems(SeriesContext context, List<Chunk> chunks, List<ChunkItem> items) {
+        return Blocking.awaitOrCancel(startReads(context, chunks, items));
+    }
+
+    /** As {@link #startItems} for items that only read a chunk, whose results are cached with it. */
+    public ListenableFuture<List<ChunkItemResult>> startReads(
+            SeriesContext context, List<Chunk> chunks, List<ChunkItem> items) {
         ChunkItemResult[] results = new ChunkItemResult[chunks.size()];
         List<Integer> uncached = new ArrayList<>();
         for (int i = 0; i < results.length; i++) {
@@ -65,17 +91,32 @@ public final class ChunkDispatcher {
                 uncached.add(i);
             }
         }
-        List<ChunkItemResult> fetched = runItems(context, Lists.transform(uncached, chunks::get), indexes -> {
-            ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
-            indexes.forEach(index ->
-                    request.addItems(items.get(uncached.get(index)).toBuilder().setIndex(index)));
-            return request;
-        });
-        for (int i = 0; i < fetched.size(); i++) {
-            int index = uncached.get(i);
-            results[index] = fetched.get(i);
-            chunks.get(index).results.put(items.get(index), results[index]);
+        if (uncached.isEmpty()) {
+            return Futures.immediateFuture(List.of(results));
         }
-        return List.of(results);
+        ListenableFuture<List<ChunkItemResult>> fetch =
+                startItems(context, Lists.transform(uncached, chunks::get), indexes -> {
+                    ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
+                    indexes.forEach(index -> request.addItems(
+                            items.get(uncached.get(index)).toBuilder().setIndex(index)));
+                    return Futures.immediateFuture(request);
+                });
+        return Futures.transform(
+                fetch,
+                fetched -> {
+                    for (int i = 0; i < fetched.size(); i++) {
+                        int index = uncached.get(i);
+                        results[index] = fetched.get(i);
+                        chunks.get(index).results.put(items.get(index), results[index]);
+                    }
+                    return List.of(results);
+                },
+                directExecutor());
+    }
+
+    /** Cancels the running builds. */
+    @Override
+    public void close() {
+        placement.cancelBuilds();
     }
 }

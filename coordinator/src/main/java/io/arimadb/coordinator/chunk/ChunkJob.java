@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.List;
 public interface ChunkJob {
     List<Chunk> getChunks();
 
-    /** Returns the request for one worker's ascending {@code indexes}. Called concurrently, and may block. */
-    ProcessChunksRequest.Builder createRequest(List<Integer> indexes);
+    /** Returns the request for one worker's ascending {@code indexes}, or for a prefix of them. Called concurrently. */
+    ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 
     /** Takes the results of a response. Some may be for chunks that are done already. */
     void acceptResponse(ProcessChunksResponse response);

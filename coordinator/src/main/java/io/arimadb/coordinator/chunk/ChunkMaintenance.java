@@ -1,9 +1,11 @@
 package io.arimadb.coordinator.chunk;
 
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.arimadb.common.ArimadbException;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -13,37 +15,35 @@ import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Background work on chunks: adopts those that an earlier driver built, makes second copies, and drops outdated ones. It
  * only saves time and memory, so a failed step is not repeated.
  */
-public final class ChunkMaintenance {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkMaintenance.class);
+public final class ChunkMaintenance implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(250);
     private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(2);
 
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
-    private final ExecutorService executor;
     private final ChunkCopier copier;
+    private final GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
     private final Set<Integer> listedWorkerIds = new HashSet<>();
     private final ListMultimap<Integer, ChunkId> pendingDrops = ArrayListMultimap.create();
-    private final CompletableFuture<?> firstInventory;
+    private final ListenableFuture<?> firstInventory;
+    private volatile boolean isClosed;
 
-    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry, ExecutorService executor) {
+    /** Starts the work, without blocking. */
+    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry) {
         this.cluster = cluster;
         this.registry = registry;
-        this.executor = executor;
         this.copier = new ChunkCopier(cluster, registry);
-        this.firstInventory = adoptChunks(cluster.getWorkers())
-                .completeOnTimeout(null, INVENTORY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        this.firstInventory = Futures.inCompletionOrder(
+                        List.<ListenableFuture<?>>of(adoptChunks(cluster.getWorkers()), startTimer(INVENTORY_TIMEOUT)))
+                .getFirst();
+        scheduleRound();
     }
 
     /** Waits until the workers have listed their chunks, so that a failover does not redistribute again. */
@@ -51,35 +51,54 @@ public final class ChunkMaintenance {
         Blocking.await(firstInventory);
     }
 
-    /** Runs until the executor shuts down. */
-    public void run() {
-        GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
-        while (!executor.isShutdown()) {
-            round.run();
-        }
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    private void scheduleRound() {
+        startTimer(INTERVAL)
+                .addListener(
+                        () -> {
+                            if (!isClosed) {
+                                round.run();
+                                scheduleRound();
+                            }
+                        },
+                        cluster.getScheduler().getExecutor());
+    }
+
+    private ListenableFuture<?> startTimer(Duration delay) {
+        return cluster.getScheduler().getClock().startTimer(delay.toNanos());
     }
 
     private void runRound() {
-        Blocking.sleep(INTERVAL);
         WorkerSet workers = cluster.getWorkers();
-        adoptChunks(workers);
+        var _ = adoptChunks(workers);
         dropOutdatedChunks(workers);
-        copier.planCopies(workers).forEach(this::startStep);
+        copier.startCopies(workers);
     }
 
-    @CanIgnoreReturnValue
-    private CompletableFuture<Void> adoptChunks(WorkerSet workers) {
-        return CompletableFuture.allOf(workers.getLiveWorkers().stream()
+    private ListenableFuture<?> adoptChunks(WorkerSet workers) {
+        return Futures.successfulAsList(workers.getLiveWorkers().stream()
                 .filter(worker -> listedWorkerIds.add(worker.id()))
-                .map(worker -> startStep(() -> adoptChunksOf(worker)))
-                .toArray(CompletableFuture<?>[]::new));
+                .map(worker -> Futures.submitAsync(
+                        () -> adoptChunksOf(worker), cluster.getScheduler().getExecutor()))
+                .toList());
     }
 
-    private void adoptChunksOf(WorkerStatus worker) {
-        ChunkInventory inventory =
-                cluster.client().call(worker.id(), stub -> stub.listChunks(ListChunksRequest.getDefaultInstance()));
+    private ListenableFuture<ChunkInventory> adoptChunksOf(WorkerStatus worker) {
+        return Futures.transform(
+                cluster.client()
+                        .startCall(worker.id(), stub -> stub.listChunks(ListChunksRequest.getDefaultInstance())),
+                inventory -> addHolder(worker, inventory),
+                directExecutor());
+    }
+
+    private ChunkInventory addHolder(WorkerStatus worker, ChunkInventory inventory) {
         inventory.getBuiltChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), true));
         inventory.getCopiedChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), false));
+        return inventory;
     }
 
     private void dropOutdatedChunks(WorkerSet workers) {
@@ -89,20 +108,7 @@ public final class ChunkMaintenance {
             DropChunksRequest request = DropChunksRequest.newBuilder()
                     .addAllIds(pendingDrops.removeAll(workerId))
                     .build();
-            startStep(() -> cluster.client().call(workerId, stub -> stub.dropChunks(request)));
+            var _ = cluster.client().startCall(workerId, stub -> stub.dropChunks(request));
         }
-    }
-
-    @CanIgnoreReturnValue
-    private CompletableFuture<Void> startStep(Runnable step) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        step.run();
-                    } catch (ArimadbException e) {
-                        LOGGER.debug("A chunk maintenance step failed: {}", e.getMessage());
-                    }
-                },
-                executor);
     }
 }

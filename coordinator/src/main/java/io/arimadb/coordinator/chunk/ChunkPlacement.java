@@ -1,8 +1,11 @@
 package io.arimadb.coordinator.chunk;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.PlannedChunk;
@@ -10,14 +13,13 @@ import io.arimadb.storage.KeyRangeSet;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
-    private final Executor buildExecutor;
     private int nextTargetIndex;
 
     /**
@@ -36,12 +37,11 @@ final class ChunkPlacement {
      *
      * @param builds to be awaited before the chunks are processed
      */
-    record Assignment(int workerId, List<Integer> indexes, Set<Future<?>> builds) {}
+    record Assignment(int workerId, List<Integer> indexes, Set<ListenableFuture<?>> builds) {}
 
-    ChunkPlacement(ChunkCluster cluster, ChunkRegistry registry, Executor buildExecutor) {
+    ChunkPlacement(ChunkCluster cluster, ChunkRegistry registry) {
         this.cluster = cluster;
         this.registry = registry;
-        this.buildExecutor = buildExecutor;
     }
 
     /** Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}. */
@@ -57,9 +57,9 @@ final class ChunkPlacement {
             Map<Integer, Assignment> assignments = new LinkedHashMap<>();
             for (int i = 0; i < workerIds.length; i++) {
                 Assignment assignment = assignments.computeIfAbsent(
-                        workerIds[i], workerId -> new Assignment(workerId, new ArrayList<>(), new HashSet<>()));
+                        workerIds[i], workerId -> new Assignment(workerId, new ArrayList<>(), new LinkedHashSet<>()));
                 assignment.indexes.add(indexes.get(i));
-                Future<?> build = selected.get(i).buildsByWorker.get(workerIds[i]);
+                ListenableFuture<?> build = selected.get(i).buildsByWorker.get(workerIds[i]);
                 if (build != null) {
                     assignment.builds.add(build);
                 }
@@ -73,6 +73,14 @@ final class ChunkPlacement {
         synchronized (registry) {
             return chunks.stream().noneMatch(chunk -> chunk.getHolders(workers).isEmpty());
         }
+    }
+
+    void cancelBuilds() {
+        List<ListenableFuture<?>> builds = new ArrayList<>();
+        synchronized (registry) {
+            registry.getChunks().forEach(chunk -> builds.addAll(chunk.buildsByWorker.values()));
+        }
+        builds.forEach(build -> build.cancel(true));
     }
 
     void removeHolder(Chunk chunk, int workerId) {
@@ -146,42 +154,53 @@ final class ChunkPlacement {
                 absentByWorker.values().stream().flatMap(List::stream).toList();
         BlockSources sources = new BlockSources(cluster, context.getSnapshot(), getKeys(allAbsent), workers);
         absentByWorker.forEach((workerId, absent) -> {
-            long bootId = workers.getStatus(workerId).bootId();
-            FutureTask<?> build =
-                    new FutureTask<>(() -> buildChunks(context, sources, workerId, bootId, absent), workerId);
-            buildExecutor.execute(build);
+            ListenableFuture<?> build = startBuild(context, sources, workers.getStatus(workerId), absent);
             absent.forEach(chunk -> chunk.buildsByWorker.put(workerId, build));
         });
     }
 
-    private void buildChunks(
-            SeriesContext context, BlockSources sources, int workerId, long bootId, List<Chunk> chunks) {
-        try {
-            BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
-                    .setQueueKey(context.getQueueKey())
-                    .setWorkerId(workerId)
-                    .addAllSources(sources.listForReader(workerId, getKeys(chunks)));
-            chunks.forEach(chunk -> request.addChunks(
-                    PlannedChunk.newBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount)));
-            BuildChunksResponse response = cluster.client().call(workerId, stub -> stub.buildChunks(request.build()));
-            synchronized (registry) {
-                for (int i = 0; i < chunks.size(); i++) {
-                    Map<Integer, Long> holders = chunks.get(i).bootIdsByHolder;
-                    if (holders.isEmpty()) {
-                        context.addBytesRedistributed(response.getFetchedByteCounts(i));
-                    }
-                    holders.put(workerId, bootId);
-                }
+    /** Returns a future that ends after the registry has the build's outcome. The caller holds the registry's lock. */
+    private ListenableFuture<?> startBuild(
+            SeriesContext context, BlockSources sources, WorkerStatus worker, List<Chunk> chunks) {
+        Executor executor = cluster.getScheduler().getExecutor();
+        ListenableFuture<BuildChunksResponse> call = Futures.submitAsync(
+                () -> {
+                    BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
+                            .setQueueKey(context.getQueueKey())
+                            .setWorkerId(worker.id())
+                            .addAllSources(sources.listForReader(worker.id(), getKeys(chunks)));
+                    chunks.forEach(chunk -> request.addChunks(
+                            PlannedChunk.newBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount)));
+                    return cluster.client().startCall(worker.id(), stub -> stub.buildChunks(request.build()));
+                },
+                executor);
+        return Futures.whenAllComplete(call)
+                .callAsync(
+                        () -> {
+                            synchronized (registry) {
+                                chunks.forEach(chunk -> chunk.buildsByWorker.remove(worker.id()));
+                                if (call.state() == Future.State.SUCCESS) {
+                                    addHolder(context, worker, chunks, call.resultNow());
+                                }
+                            }
+                            return call;
+                        },
+                        executor);
+    }
+
+    private static void addHolder(
+            SeriesContext context, WorkerStatus worker, List<Chunk> chunks, BuildChunksResponse response) {
+        for (int i = 0; i < chunks.size(); i++) {
+            Map<Integer, Long> holders = chunks.get(i).bootIdsByHolder;
+            if (holders.isEmpty()) {
+                context.addBytesRedistributed(response.getFetchedByteCounts(i));
             }
-            Metrics.counter("arimadb.redistribution.bytes")
-                    .increment(response.getFetchedByteCountsList().stream()
-                            .mapToDouble(Long::doubleValue)
-                            .sum());
-        } finally {
-            synchronized (registry) {
-                chunks.forEach(chunk -> chunk.buildsByWorker.remove(workerId));
-            }
+            holders.put(worker.id(), worker.bootId());
         }
+        Metrics.counter("arimadb.redistribution.bytes")
+                .increment(response.getFetchedByteCountsList().stream()
+                        .mapToDouble(Long::doubleValue)
+                        .sum());
     }
 
     private static KeyRangeSet getKeys(List<Chunk> chunks) {

@@ -1,9 +1,11 @@
 package io.arimadb.coordinator.chunk;
 
+import io.arimadb.rpc.scheduler.Attempt;
+import io.arimadb.rpc.scheduler.JobState;
 import java.time.Duration;
 
 /**
- * Decides when an attempt is late. It compares the attempts of one job with each other, so that a cluster that is
+ * Decides when an attempt is a straggler. It compares the attempts of one job with each other, so that a cluster that is
  * uniformly busy does not make itself busier.
  */
 final class HedgePolicy {
@@ -17,11 +19,17 @@ final class HedgePolicy {
     /** Above the factor of 2 by which healthy machines can differ. */
     private static final double SLOWDOWN_FACTOR = 2.5;
 
+    private static final int MAX_DELAY_EXPONENT = 10;
+
+    /** Many slow attempts usually mean a busy cluster. But several workers can also stall and still send heartbeats. */
+    private static final int WIDESPREAD_DELAY_FACTOR = 4;
+
+    private static final long WIDESPREAD_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+
     private int completedCount;
     private long completedNanos;
     private long completedRows;
     private boolean hasCompletedBuild;
-    private int hedgeCount;
 
     record Work(long rowsPerCore, boolean includesBuild) {}
 
@@ -32,15 +40,11 @@ final class HedgePolicy {
         hasCompletedBuild |= work.includesBuild;
     }
 
-    /** Each round of hedges lengthens the delay, which bounds the work wasted on a task that is slow everywhere. */
-    void recordHedge() {
-        hedgeCount++;
-    }
-
-    /** Returns by how much an attempt is late, or a number that is not positive if it is not. */
-    long getOverdueNanos(Work work, long elapsedNanos, int runningCount) {
-        if (runningCount > Math.max(1, completedCount / 3)) {
-            return 0;
+    /** Returns the time after which an attempt is a straggler, or {@link Attempt#NO_HEDGE}. */
+    long getDelayNanos(Work work, JobState state) {
+        boolean isAmongLast = state.getTimelyAttemptCount() <= Math.max(1, completedCount / 3);
+        if (completedCount == 0 && !isAmongLast) {
+            return Attempt.NO_HEDGE;
         }
         double delayNanos = completedCount == 0
                 ? UNCOMPARED_DELAY_NANOS + UNCOMPARED_NANOS_PER_ROW * work.rowsPerCore
@@ -51,6 +55,10 @@ final class HedgePolicy {
         if (work.includesBuild && !hasCompletedBuild) {
             delayNanos += BUILD_ALLOWANCE_NANOS + BUILD_NANOS_PER_ROW * work.rowsPerCore;
         }
-        return elapsedNanos - (long) (delayNanos * (completedCount == 0 ? Math.pow(4, hedgeCount) : 1));
+        if (completedCount == 0) {
+            // Each round of hedges lengthens the delay, which bounds the work wasted on a task that is slow everywhere.
+            delayNanos *= Math.pow(4, Math.min(state.getHedgeRoundCount(), MAX_DELAY_EXPONENT));
+        }
+        return (long) (isAmongLast ? delayNanos : WIDESPREAD_DELAY_FACTOR * delayNanos + WIDESPREAD_DELAY_NANOS);
     }
 }

@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.chunk;
 
+import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.scheduler.RetryPolicy;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -35,9 +37,29 @@ public final class SeriesContext {
         phaseListener.accept(newPhase);
     }
 
-    /** Returns a tracker for one operation that may have to wait for workers. */
-    public Outage trackOutage() {
-        return new Outage(waitTimeout, phaseListener, () -> phaseListener.accept(phase));
+    /** Returns the policy for an operation that may have to wait for workers. The phase shows what it waits for. */
+    public RetryPolicy getRetryPolicy() {
+        return RetryPolicy.withBackoff(ArimadbException::isRetryable, waitTimeout)
+                .withListener(new RetryPolicy.OutageListener() {
+                    @Override
+                    public void onFailure(ArimadbException failure) {
+                        phaseListener.accept("waiting for workers: " + failure.getMessage());
+                    }
+
+                    @Override
+                    public void onRecovery() {
+                        phaseListener.accept(phase);
+                    }
+
+                    @Override
+                    public ArimadbException createTimeoutError(ArimadbException failure) {
+                        return new ArimadbException(
+                                failure.getCode(),
+                                "timed out after waiting %s s for workers: %s"
+                                        .formatted(waitTimeout.toSeconds(), failure.getMessage()),
+                                failure);
+                    }
+                });
     }
 
     /** Returns the bytes fetched to build the first copy of each chunk. Hedges and repairs do not count. */

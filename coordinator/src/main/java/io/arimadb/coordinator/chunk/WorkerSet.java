@@ -40,7 +40,7 @@ public final class WorkerSet {
         return liveWorkers.containsKey(workerId);
     }
 
-    /** Returns whether the worker is live, not draining, and was not recently late. */
+    /** Returns whether the worker is live, not draining, and was not recently a straggler. */
     boolean isPreferred(int workerId) {
         return preferredIds.contains(workerId);
     }

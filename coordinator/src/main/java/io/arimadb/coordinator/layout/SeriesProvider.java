@@ -22,8 +22,6 @@ import io.arimadb.storage.KeyRange;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /** Turns table snapshots into sorted, distributed series, for the driver of one epoch. Thread-safe. */
 public final class SeriesProvider implements SeriesSource {
@@ -32,7 +30,6 @@ public final class SeriesProvider implements SeriesSource {
     private static final long MAX_COLLECTION_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MESSAGE_NANOS = 100_000;
 
-    private final ExecutorService backgroundExecutor = Executors.newVirtualThreadPerTaskExecutor();
     private final StatisticCache statistics = new StatisticCache();
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
@@ -44,10 +41,9 @@ public final class SeriesProvider implements SeriesSource {
     public SeriesProvider(Catalog catalog, Membership membership, WorkerDirectory directory, long epoch) {
         cluster = new ChunkCluster(catalog, membership, new ChunkClient(directory), epoch);
         registry = new ChunkRegistry(catalog);
-        dispatcher = new ChunkDispatcher(cluster, registry, backgroundExecutor);
+        dispatcher = new ChunkDispatcher(cluster, registry);
         plans = new PlanCache(cluster);
-        maintenance = new ChunkMaintenance(cluster, registry, backgroundExecutor);
-        backgroundExecutor.execute(maintenance::run);
+        maintenance = new ChunkMaintenance(cluster, registry);
     }
 
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
@@ -58,7 +54,8 @@ public final class SeriesProvider implements SeriesSource {
         context.startPhase("planning");
         List<CountedInterval> intervals = planIntervals(context, request);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
-        Collection<WorkerStatus> workers = context.trackOutage().retry(() -> findCapacity(rowCount));
+        Collection<WorkerStatus> workers =
+                cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> findCapacity(rowCount));
         maintenance.awaitInventory();
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
         try {
@@ -80,14 +77,18 @@ public final class SeriesProvider implements SeriesSource {
 
     @Override
     public void close() {
-        backgroundExecutor.shutdownNow();
+        maintenance.close();
+        dispatcher.close();
     }
 
     private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {
         int chunkRows = Math.min(request.chunkRows(), ChunkLimits.MAX_ROW_COUNT);
         KeyRange selectedKeys = new KeyRange(
                 request.rowOptions().firstKey(), request.rowOptions().lastKey());
-        List<CountedInterval> intervals = context.trackOutage().retry(() -> plans.getPlan(context, chunkRows)).stream()
+        List<CountedInterval> intervals = cluster
+                .getScheduler()
+                .callWithRetries(context.getRetryPolicy(), () -> plans.getPlan(context, chunkRows))
+                .stream()
                 .filter(interval -> interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
                 .toList();
         for (CountedInterval interval : intervals) {

@@ -98,7 +98,7 @@ public final class PassBatcher {
             if (!closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
                 closeBatch(this);
             }
-            return runner.runPass(tasks);
+            return Blocking.awaitOrCancel(runner.startPass(tasks));
         }
     }
 }

@@ -1,5 +1,9 @@
 package io.arimadb.coordinator.pass;
 
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkJob;
 import io.arimadb.rpc.chunk.MergeNode;
@@ -14,13 +18,13 @@ import java.util.function.Function;
 final class PassJob implements ChunkJob {
     private final PassId passId;
     private final ChunkSequence sequence;
-    private final Function<List<Integer>, ProcessChunksRequest.Builder> requestFactory;
+    private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
     private final MergeTree tree = new MergeTree();
 
     PassJob(
             PassId passId,
             ChunkSequence sequence,
-            Function<List<Integer>, ProcessChunksRequest.Builder> requestFactory) {
+            Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.requestFactory = requestFactory;
@@ -32,8 +36,8 @@ final class PassJob implements ChunkJob {
     }
 
     @Override
-    public ProcessChunksRequest.Builder createRequest(List<Integer> indexes) {
-        return requestFactory.apply(indexes).setPassId(passId);
+    public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
+        return Futures.transform(requestFactory.apply(indexes), request -> request.setPassId(passId), directExecutor());
     }
 
     @Override

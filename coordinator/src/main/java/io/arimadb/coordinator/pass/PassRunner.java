@@ -1,13 +1,18 @@
 package io.arimadb.coordinator.pass;
 
-import com.google.common.base.Stopwatch;
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
+import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.proto.BlockTarget;
@@ -18,9 +23,12 @@ import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ValueSlice;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Clock;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.block.BlockEncoder;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,23 +40,61 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     private static final AtomicLong PASS_SEQUENCE = new AtomicLong();
 
     /** One result for each task of a pass. */
-    record PassResult(List<TaskResult> results, PassReport report) {}
+    public record PassResult(List<TaskResult> results, PassReport report) {}
 
-    PassResult runPass(List<PassTask> tasks) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
+    /** Runs all {@code tasks} in one scan of every chunk. Canceling the future cancels the pass. */
+    public ListenableFuture<PassResult> startPass(List<PassTask> tasks) {
+        Clock clock = dispatcher.getScheduler().getClock();
+        long startNanos = clock.getNanos();
         PassId passId = PassId.newBuilder()
                 .setEpoch(epoch)
                 .setSequence(PASS_SEQUENCE.incrementAndGet())
                 .build();
         PassJob job = new PassJob(passId, sequence, indexes -> createRequest(tasks, indexes));
-        int retryCount = dispatcher.runJob(context, job);
-        MergeNode root = job.getRoot();
-        Metrics.timer("arimadb.pass.duration").record(stopwatch.elapsed());
-        return new PassResult(
-                root.results(), new PassReport(root.chunkCount(), root.rowCount(), retryCount, stopwatch.elapsed()));
+        return Futures.transform(
+                dispatcher.startJob(context, job),
+                retryCount -> {
+                    MergeNode root = job.getRoot();
+                    Duration duration = Duration.ofNanos(clock.getNanos() - startNanos);
+                    Metrics.timer("arimadb.pass.duration").record(duration);
+                    return new PassResult(
+                            root.results(), new PassReport(root.chunkCount(), root.rowCount(), retryCount, duration));
+                },
+                directExecutor());
     }
 
     public double[] readValues(long firstRowIndex, int count) {
+        return ChunkMessages.decodeDoubles(Blocking.awaitOrCancel(startRead(firstRowIndex, count)));
+    }
+
+    /** Has the workers store a task's output, one value per row, as blocks of (time, value) rows. */
+    public List<WrittenBlock> writeOutputs(PassTask task, Supplier<BlockTarget> targetSupplier) {
+        Scheduler scheduler = dispatcher.getScheduler();
+        ListenableFuture<List<ChunkItemResult>> results = dispatcher.startItems(
+                context,
+                sequence.getChunks(),
+                indexes -> Futures.transformAsync(
+                        createRequest(List.of(task), indexes),
+                        request -> scheduler.startBlockingCall(() -> addOutputTargets(request, targetSupplier)),
+                        directExecutor()));
+        return Blocking.awaitOrCancel(results).stream()
+                .flatMap(result -> result.getWrittenBlocksList().stream())
+                .toList();
+    }
+
+    private ProcessChunksRequest.Builder addOutputTargets(
+            ProcessChunksRequest.Builder request, Supplier<BlockTarget> targetSupplier) {
+        ColumnType keyType = context.getSnapshot().schema().getTimeColumn().type();
+        for (ChunkItem.Builder item : request.getItemsBuilderList()) {
+            PassInput.Builder pass = item.getPassBuilder().setKeyTypeCode(keyType.getCode());
+            for (int row = 0; row < sequence.getChunkRowCount(item.getIndex()); row += BlockEncoder.MAX_ROW_COUNT) {
+                pass.addOutputTargets(targetSupplier.get());
+            }
+        }
+        return request;
+    }
+
+    private ListenableFuture<ByteString> startRead(long firstRowIndex, int count) {
         Objects.checkFromIndexSize(firstRowIndex, count, sequence.getRowCount());
         List<Chunk> chunks = new ArrayList<>();
         List<ChunkItem> items = new ArrayList<>();
@@ -66,30 +112,17 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                     .build());
             rowIndex = sliceEnd;
         }
-        return ChunkMessages.decodeDoubles(ByteString.copyFrom(
-                Lists.transform(dispatcher.readItems(context, chunks, items), ChunkItemResult::getValues)));
+        return Futures.transform(
+                dispatcher.startReads(context, chunks, items),
+                results -> ByteString.copyFrom(Lists.transform(results, ChunkItemResult::getValues)),
+                directExecutor());
     }
 
-    /** Has the workers store a task's output, one value per row, as blocks of (time, value) rows. */
-    public List<WrittenBlock> writeOutputs(PassTask task, Supplier<BlockTarget> targetSupplier) {
-        ColumnType keyType = context.getSnapshot().schema().getTimeColumn().type();
-        List<ChunkItemResult> results = dispatcher.runItems(context, sequence.getChunks(), indexes -> {
-            ProcessChunksRequest.Builder request = createRequest(List.of(task), indexes);
-            for (ChunkItem.Builder item : request.getItemsBuilderList()) {
-                PassInput.Builder pass = item.getPassBuilder().setKeyTypeCode(keyType.getCode());
-                for (int row = 0; row < sequence.getChunkRowCount(item.getIndex()); row += BlockEncoder.MAX_ROW_COUNT) {
-                    pass.addOutputTargets(targetSupplier.get());
-                }
-            }
-            return request;
-        });
-        return results.stream()
-                .flatMap(result -> result.getWrittenBlocksList().stream())
-                .toList();
-    }
-
-    /** Only the first chunk of each consecutive run needs its history sent; the worker has the rest. */
-    private ProcessChunksRequest.Builder createRequest(List<PassTask> tasks, List<Integer> indexes) {
+    /**
+     * Returns a request for as many of {@code indexes} as fit in a message. Only the first chunk of each consecutive run
+     * needs its history sent; the worker has the rest.
+     */
+    private ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<PassTask> tasks, List<Integer> indexes) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         int historyLength = 0;
         for (PassTask task : tasks) {
@@ -97,6 +130,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             historyLength = Math.max(historyLength, task.task().historyLength());
         }
         boolean hasInputs = tasks.stream().anyMatch(task -> !task.chunkInputs().isEmpty());
+        List<ListenableFuture<ChunkItem>> items = new ArrayList<>();
+        long byteCount = 0;
         int previousIndex = -1;
         for (int index : indexes) {
             PassInput.Builder pass = PassInput.newBuilder().setFirstRowIndex(sequence.getFirstRowIndex(index));
@@ -104,20 +139,32 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 pass.addAllChunkInputs(
                         ChunkMessages.encodeArrays(Lists.transform(tasks, task -> task.getChunkInput(index))));
             }
-            if (index != previousIndex + 1 && historyLength > 0) {
-                pass.setHistory(readHistory(pass.getFirstRowIndex(), historyLength));
+            ChunkItem item = sequence.getReference(index)
+                    .createItem()
+                    .setIndex(index)
+                    .setPass(pass)
+                    .build();
+            int sentHistoryLength = index == previousIndex + 1 ? 0 : historyLength;
+            items.add(sentHistoryLength == 0 ? Futures.immediateFuture(item) : addHistory(item, historyLength));
+            byteCount += item.getSerializedSize() + (long) sentHistoryLength * Double.BYTES;
+            if (byteCount >= ChunkLimits.TARGET_MESSAGE_BYTES) {
+                break;
             }
-            request.addItems(
-                    sequence.getReference(index).createItem().setIndex(index).setPass(pass));
             previousIndex = index;
         }
-        return request;
+        return Futures.transform(Futures.allAsList(items), request::addAllItems, directExecutor());
     }
 
     /** Reads a rounded-up length, so that passes with different history lengths share the cached values. */
-    private ByteString readHistory(long endRowIndex, int historyLength) {
+    private ListenableFuture<ChunkItem> addHistory(ChunkItem item, int historyLength) {
+        long endRowIndex = item.getPass().getFirstRowIndex();
         int readCount = (int) Math.min(endRowIndex, IntMath.ceilingPowerOfTwo(Math.max(historyLength, 512)));
-        ByteString values = ChunkMessages.encodeDoubles(readValues(endRowIndex - readCount, readCount));
-        return values.substring(Math.max(0, readCount - historyLength) * Double.BYTES);
+        int firstByteIndex = Math.max(0, readCount - historyLength) * Double.BYTES;
+        return Futures.transform(
+                startRead(endRowIndex - readCount, readCount),
+                values -> item.toBuilder()
+                        .setPass(item.getPass().toBuilder().setHistory(values.substring(firstByteIndex)))
+                        .build(),
+                directExecutor());
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.pass;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.MergeNode;
@@ -26,7 +27,8 @@ class PassJobTest {
     void acceptsOnlyResultsWithTheRightIdentity(
             String name, long epoch, long passNumber, long version, long rowCount, boolean isAccepted) {
         var sequence = new ChunkSequence(List.of(new ChunkReference(null, createView(5))), List.of(100));
-        var job = new PassJob(createPassId(2, 7), sequence, _ -> ProcessChunksRequest.newBuilder());
+        var job = new PassJob(
+                createPassId(2, 7), sequence, _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
                 0,
                 1,

@@ -5,6 +5,12 @@ public final class ChunkLimits {
     /** Bounds the memory of one sort and the size of one message, whatever {@code chunk_rows} is. */
     public static final int MAX_ROW_COUNT = 1 << 21;
 
+    /**
+     * A request or response of a pass takes no further chunk once it has this size, and the scheduler sends the
+     * remaining chunks in another request. It is a quarter of the transport's limit, since several chunks finish at once.
+     */
+    public static final int TARGET_MESSAGE_BYTES = 16 << 20;
+
     private static final double SPILL_SHARE = 0.6;
 
     private ChunkLimits() {}

@@ -25,6 +25,9 @@ public interface Attempt<R> {
     /** Is told of a failure that the job's {@link RetryPolicy} tolerates. */
     default void acceptFailure(ArimadbException failure) {}
 
+    /** Is told that the attempt's tasks are being assigned again while it still runs. */
+    default void markAsStraggler() {}
+
     /**
      * Returns the time since its start at which the attempt becomes a straggler. The scheduler asks again at that time,
      * after other attempts end, and at least five times a second.

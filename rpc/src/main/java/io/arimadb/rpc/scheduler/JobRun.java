@@ -203,6 +203,7 @@ final class JobRun implements JobState {
         for (Call<?> call : stragglers) {
             int workerId = call.attempt.getWorkerId();
             LOGGER.debug("Worker {} is a straggler after {} ms", workerId, call.getElapsedNanos() / 1_000_000);
+            call.attempt.markAsStraggler();
             call.isStraggler = true;
             stragglerCount++;
             health.addStraggler(workerId);

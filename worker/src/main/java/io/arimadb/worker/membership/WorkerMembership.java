@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.rpc.HedgedCall;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
@@ -149,12 +148,14 @@ public final class WorkerMembership implements AutoCloseable {
                 .setAddress(address.toString())
                 .setCatalogPosition(witness.getLatestPosition())
                 .build();
-        JoinClusterResponse response = HedgedCall.call(
-                coordinators,
-                JOIN_HEDGE_DELAY,
-                coordinator -> MembershipServiceGrpc.newBlockingStub(channels.getChannel(coordinator))
-                        .withDeadlineAfter(JOIN_TIMEOUT)
-                        .joinCluster(request));
+        JoinClusterResponse response = directory
+                .getScheduler()
+                .callAnyTarget(
+                        coordinators,
+                        JOIN_HEDGE_DELAY,
+                        coordinator -> MembershipServiceGrpc.newBlockingStub(channels.getChannel(coordinator))
+                                .withDeadlineAfter(JOIN_TIMEOUT)
+                                .joinCluster(request));
         if (!context.isCancelled()) {
             identityFile.recordRegistration(response);
         }
