@@ -68,7 +68,7 @@ public final class Worker implements AutoCloseable {
                 blocks::getLostBlockCount);
         List<BindableService> services = List.of(
                 membership.getWitness(),
-                new BlockService(blocks, membership.getDiskId(), peers, executor),
+                new BlockService(blocks, membership::getDiskId, peers, executor),
                 new ChunkService(chunkStore, blocks::open, peers, executor));
         server = RpcServer.start(
                 config.bindAddress().host(),

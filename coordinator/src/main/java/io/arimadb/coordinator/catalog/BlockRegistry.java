@@ -8,20 +8,59 @@ import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** The locations of all blocks that are in a table or retired. */
-record BlockRegistry(PSortedMap<BlockId, List<Integer>> replicas, PSortedMap<BlockId, RetiredBlock> retired) {
-    static final BlockRegistry EMPTY = new BlockRegistry(TreePMap.empty(), TreePMap.empty());
+/** The locations of all blocks that are in a table, retired, or registered by an open transaction. */
+record BlockRegistry(
+        PSortedMap<BlockId, List<Integer>> replicas,
+        PSortedMap<BlockId, RetiredBlock> retired,
+        PSortedMap<Long, PSortedMap<BlockId, UncommittedBlock>> uncommittedByTransactionId) {
+    static final BlockRegistry EMPTY = new BlockRegistry(TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
 
     BlockRegistry putReplicas(BlockId blockId, List<Integer> workerIds) {
-        return new BlockRegistry(replicas.plus(blockId, List.copyOf(workerIds)), retired);
+        return new BlockRegistry(replicas.plus(blockId, List.copyOf(workerIds)), retired, uncommittedByTransactionId);
+    }
+
+    BlockRegistry putUncommittedBlock(UncommittedBlock block) {
+        long transactionId = block.id().transactionId();
+        return withUncommittedBlocks(
+                transactionId, getUncommittedBlocks(transactionId).plus(block.id(), block));
+    }
+
+    PSortedMap<BlockId, UncommittedBlock> getUncommittedBlocks(long transactionId) {
+        return uncommittedByTransactionId.getOrDefault(transactionId, TreePMap.empty());
+    }
+
+    /**
+     * Adds {@code workerIds} to the replicas that repair gave the block before its commit. Replacing those would let a
+     * removal that was planned before the commit leave too few.
+     */
+    BlockRegistry commitBlock(BlockId blockId, List<Integer> workerIds) {
+        long transactionId = blockId.transactionId();
+        return putReplicas(blockId, uniteWorkers(workerIds.stream(), replicas.getOrDefault(blockId, List.of())))
+                .withUncommittedBlocks(
+                        transactionId, getUncommittedBlocks(transactionId).minus(blockId));
+    }
+
+    /** Turns the blocks that closed transactions did not commit into garbage. */
+    BlockRegistry releaseAbortedBlocks(TransactionRegistry transactions) {
+        BlockRegistry result = this;
+        for (long transactionId : uncommittedByTransactionId.keySet()) {
+            if (transactions.isClosed(transactionId)) {
+                result = new BlockRegistry(
+                        result.replicas.minusAll(
+                                getUncommittedBlocks(transactionId).keySet()),
+                        retired,
+                        result.uncommittedByTransactionId.minus(transactionId));
+            }
+        }
+        return result;
     }
 
     BlockRegistry retireBlock(RetiredBlock block) {
-        return new BlockRegistry(replicas, retired.plus(block.id(), block));
+        return new BlockRegistry(replicas, retired.plus(block.id(), block), uncommittedByTransactionId);
     }
 
     BlockRegistry releaseBlock(BlockId blockId) {
-        return new BlockRegistry(replicas.minus(blockId), retired.minus(blockId));
+        return new BlockRegistry(replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId);
     }
 
     BlockRegistry changeReplicas(CatalogCommand.ChangeReplicas.Change change, WorkerRegistry workers) {
@@ -32,13 +71,24 @@ record BlockRegistry(PSortedMap<BlockId, List<Integer>> replicas, PSortedMap<Blo
         }
         Stream<Integer> retained = current.stream()
                 .filter(workerId -> !change.getRemovedWorkerIdsList().contains(workerId));
-        List<Integer> changed = Stream.concat(retained, change.getAddedWorkerIdsList().stream())
-                .distinct()
-                .toList();
+        List<Integer> changed = uniteWorkers(retained, change.getAddedWorkerIdsList());
         return changed.isEmpty() ? this : putReplicas(blockId, changed);
     }
 
     boolean hasReplicaOn(int workerId) {
         return replicas.values().stream().anyMatch(workerIds -> workerIds.contains(workerId));
+    }
+
+    private BlockRegistry withUncommittedBlocks(long transactionId, PSortedMap<BlockId, UncommittedBlock> blocks) {
+        return new BlockRegistry(
+                replicas,
+                retired,
+                blocks.isEmpty()
+                        ? uncommittedByTransactionId.minus(transactionId)
+                        : uncommittedByTransactionId.plus(transactionId, blocks));
+    }
+
+    private static List<Integer> uniteWorkers(Stream<Integer> first, List<Integer> second) {
+        return Stream.concat(first, second.stream()).distinct().toList();
     }
 }

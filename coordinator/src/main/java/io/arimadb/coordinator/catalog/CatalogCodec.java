@@ -96,12 +96,19 @@ public final class CatalogCodec {
         if (retired != null) {
             message.setRetiredTableId(retired.tableId()).setLastTransactionId(retired.lastTransactionId());
         }
+        state.findUncommittedBlock(blockId)
+                .ifPresent(block ->
+                        message.setUncommittedTableName(block.tableName()).setUncommittedByteCount(block.byteCount()));
         return message.build();
     }
 
     private static BlockRegistry addLocation(BlockRegistry blocks, StoredCatalog.BlockLocation message) {
         BlockId blockId = BlockMessages.fromMessage(message.getId());
         BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList());
+        if (message.hasUncommittedTableName()) {
+            return extended.putUncommittedBlock(new UncommittedBlock(
+                    blockId, message.getUncommittedTableName(), message.getUncommittedByteCount()));
+        }
         return message.hasRetiredTableId()
                 ? extended.retireBlock(
                         new RetiredBlock(blockId, message.getRetiredTableId(), message.getLastTransactionId()))

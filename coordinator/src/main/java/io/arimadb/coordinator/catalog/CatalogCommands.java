@@ -5,12 +5,12 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
-import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +63,28 @@ public final class CatalogCommands {
                 .build();
     }
 
-    /** {@link WorkerState#REMOVED} is refused while the catalog lists a replica on the worker. */
-    public static CatalogCommand setWorkerState(int workerId, WorkerState state) {
+    /** As {@link #registerWorker}, but the worker of {@code previousDiskId}, if any, keeps its id and state. */
+    public static CatalogCommand replaceDiskId(NodeAddress address, String previousDiskId, String diskId) {
+        CatalogCommand.Builder command = registerWorker(address, diskId).toBuilder();
+        command.getRegisterWorkerBuilder().setPreviousDiskId(previousDiskId);
+        return command.build();
+    }
+
+    /**
+     * Starts moving a worker's replicas to other workers. Refused if fewer than {@code replication_factor} active
+     * workers would remain.
+     */
+    public static CatalogCommand decommissionWorker(String actor, int workerId) {
         return CatalogCommand.newBuilder()
-                .setSetWorkerState(StoredWorker.newBuilder().setId(workerId).setState(state.name()))
+                .setDecommissionWorker(CatalogCommand.DecommissionWorker.newBuilder()
+                        .setActor(actor)
+                        .setWorkerId(workerId))
                 .build();
+    }
+
+    /** Refused unless the worker is draining and the catalog lists no replica on it. */
+    public static CatalogCommand removeWorker(int workerId) {
+        return CatalogCommand.newBuilder().setRemoveWorker(workerId).build();
     }
 
     /** The result is the transaction id. A restart of the executing coordinator aborts the transaction. */
@@ -83,13 +100,29 @@ public final class CatalogCommands {
                 .build();
     }
 
-    /** Begins a transaction that keeps a table's blocks as of {@code snapshot}, unless they are already released. */
-    public static CatalogCommand pinTable(CatalogState snapshot, long tableId) {
+    /** Begins a transaction that keeps the tables' blocks as of {@code snapshot}, unless they are already released. */
+    public static CatalogCommand pinTables(CatalogState snapshot, Collection<Long> tableIds) {
         return CatalogCommand.newBuilder()
                 .setBeginTransaction(CatalogCommand.BeginTransaction.newBuilder()
-                        .addPinnedTableIds(tableId)
+                        .addAllPinnedTableIds(tableIds)
                         .setPinnedSinceId(snapshot.transactions.lastId()))
                 .build();
+    }
+
+    /**
+     * Lists the replicas of durable blocks, each with its table's name, until their transactions close. Skips a block
+     * that is already listed or whose transaction is closed.
+     */
+    public static CatalogCommand addUncommittedBlocks(List<Map.Entry<WrittenBlock, String>> blocks) {
+        CatalogCommand.AddUncommittedBlocks.Builder command = CatalogCommand.AddUncommittedBlocks.newBuilder();
+        for (Map.Entry<WrittenBlock, String> entry : blocks) {
+            command.addBlocksBuilder()
+                    .setId(entry.getKey().getId())
+                    .setTableName(entry.getValue())
+                    .setByteCount(entry.getKey().getByteCount())
+                    .addAllWorkerIds(entry.getKey().getReplicaWorkerIdsList());
+        }
+        return CatalogCommand.newBuilder().setAddUncommittedBlocks(command).build();
     }
 
     /**

@@ -66,11 +66,6 @@ public final class CatalogState {
         return Optional.ofNullable(users.usersByName().get(name));
     }
 
-    /** Throws {@code INSUFFICIENT_PRIVILEGE}, naming {@code action}, unless {@code actor} is an administrator. */
-    public void checkAdministrator(String actor, String action) {
-        users.checkAdministrator(actor, action);
-    }
-
     /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} may change {@code table}. A commit checks again. */
     public void checkOwner(String actor, TableSnapshot table) {
         users.checkOwner(actor, table.owner(), "table \"" + table.name() + "\"");
@@ -91,6 +86,22 @@ public final class CatalogState {
 
     public Collection<OpenTransaction> getOpenTransactions() {
         return transactions.open().values();
+    }
+
+    public boolean isTransactionOpen(long transactionId) {
+        return transactions.open().containsKey(transactionId);
+    }
+
+    /** Returns the blocks that open transactions have registered. */
+    public List<UncommittedBlock> getUncommittedBlocks() {
+        return blocks.uncommittedByTransactionId().values().stream()
+                .flatMap(blocksById -> blocksById.values().stream())
+                .toList();
+    }
+
+    public Optional<UncommittedBlock> findUncommittedBlock(BlockId blockId) {
+        return Optional.ofNullable(
+                blocks.getUncommittedBlocks(blockId.transactionId()).get(blockId));
     }
 
     /** Returns all tables in name order. */
@@ -126,12 +137,12 @@ public final class CatalogState {
         return new CatalogState(builder);
     }
 
-    /** Returns the workers that hold a block of a table or a retired block; empty for any other block. */
+    /** Returns the workers that hold a block of a table, a retired block or an uncommitted one; empty for any other block. */
     public List<Integer> getReplicas(BlockId blockId) {
         return blocks.replicas().getOrDefault(blockId, List.of());
     }
 
-    /** Returns the workers of every block that is in a table or retired. */
+    /** Returns the workers of every block that is in a table, retired or uncommitted. */
     public Map<BlockId, List<Integer>> getAllReplicas() {
         return blocks.replicas();
     }

@@ -6,6 +6,7 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredWorker;
+import io.arimadb.storage.BlockId;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,6 +27,7 @@ final class CommandExecutor {
     static long executeCommand(CatalogState previous, StateBuilder next, CatalogRecord record) {
         CommandExecutor executor = new CommandExecutor(previous, next, record);
         executor.dispatchCommand(record.getCommand());
+        next.blocks = next.blocks.releaseAbortedBlocks(next.transactions);
         return executor.result;
     }
 
@@ -38,6 +40,11 @@ final class CommandExecutor {
             case DROP_USER -> next.users = next.users.dropUser(command.getDropUser(), previous.getTables());
             case REGISTER_WORKER -> registerWorker(command.getRegisterWorker());
             case SET_WORKER_STATE -> setWorkerState(command.getSetWorkerState());
+            case DECOMMISSION_WORKER -> decommissionWorker(command.getDecommissionWorker());
+            case REMOVE_WORKER ->
+                next.workers = next.workers.removeWorker(command.getRemoveWorker(), previous.logIndex + 1, next.blocks);
+            case ADD_UNCOMMITTED_BLOCKS ->
+                command.getAddUncommittedBlocks().getBlocksList().forEach(this::addUncommittedBlock);
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
             case COMMIT_TRANSACTION ->
                 new TableEditor(previous, next).commitTransaction(command.getCommitTransaction());
@@ -64,7 +71,13 @@ final class CommandExecutor {
 
     private void registerWorker(StoredWorker worker) {
         WorkerEntry entry = next.workers.createRegistration(
-                CatalogMessages.toWorker(worker).address(), worker.getDiskId(), previous.logIndex + 1);
+                CatalogMessages.toWorker(worker).address(),
+                worker.getDiskId(),
+                worker.getPreviousDiskId(),
+                previous.logIndex + 1);
+        if (record.getFormatVersion() > 1) {
+            entry.checkNotRemoved();
+        }
         next.workers = next.workers.putWorker(entry);
         result = entry.id();
     }
@@ -72,6 +85,26 @@ final class CommandExecutor {
     private void setWorkerState(StoredWorker worker) {
         next.workers = next.workers.setState(
                 worker.getId(), WorkerState.valueOf(worker.getState()), previous.logIndex + 1, next.blocks);
+    }
+
+    private void decommissionWorker(CatalogCommand.DecommissionWorker command) {
+        previous.users.checkAdministrator(command.getActor(), "decommission a worker");
+        next.workers = next.workers.decommissionWorker(
+                command.getWorkerId(), previous.getReplicationFactor(), previous.logIndex + 1, next.blocks);
+    }
+
+    private void addUncommittedBlock(CatalogCommand.AddUncommittedBlocks.Block block) {
+        BlockId id = BlockMessages.fromMessage(block.getId());
+        List<Integer> workerIds = block.getWorkerIdsList().stream()
+                .filter(workerId -> !next.workers.isAnyRemoved(List.of(workerId)))
+                .toList();
+        if (previous.isTransactionOpen(id.transactionId())
+                && !next.blocks.replicas().containsKey(id)
+                && !workerIds.isEmpty()) {
+            next.blocks = next.blocks
+                    .putReplicas(id, workerIds)
+                    .putUncommittedBlock(new UncommittedBlock(id, block.getTableName(), block.getByteCount()));
+        }
     }
 
     private void beginTransaction(CatalogCommand.BeginTransaction command) {

@@ -132,7 +132,7 @@ final class TableEditor {
             }
             BlockEntry entry = CatalogMessages.toBlockEntry(block, order);
             manifest = manifest.plus(entry.id(), entry);
-            next.blocks = next.blocks.putReplicas(entry.id(), block.getReplicaWorkerIdsList());
+            next.blocks = next.blocks.commitBlock(entry.id(), block.getReplicaWorkerIdsList());
         }
         return table.withManifest(manifest, table.tombstones());
     }

@@ -50,6 +50,11 @@ public record TableSnapshot(
                 .toList());
     }
 
+    /** Returns whether tombstones cover all keys of {@code block}, so that no reader needs it. */
+    public boolean isFullyDeleted(BlockEntry block) {
+        return getDeletedRanges(block).encloses(block.keyRange());
+    }
+
     /** Returns {@code block} with its tombstones resolved, as workers take it. */
     public VisibleBlock toVisibleBlock(BlockEntry block) {
         return BlockMessages.toVisibleBlock(block.id(), getDeletedRanges(block));

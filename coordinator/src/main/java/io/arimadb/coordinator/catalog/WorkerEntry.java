@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.NodeAddress;
 
 /**
@@ -9,4 +11,13 @@ import io.arimadb.rpc.NodeAddress;
  * @param diskId identifies the worker's data directory
  * @param version increases with each change, and is unique across workers
  */
-public record WorkerEntry(int id, NodeAddress address, String diskId, WorkerState state, long version) {}
+public record WorkerEntry(int id, NodeAddress address, String diskId, WorkerState state, long version) {
+    /** Throws {@code WORKER_DECOMMISSIONED} if this worker's data directory may not register again. */
+    public void checkNotRemoved() {
+        if (state == WorkerState.REMOVED) {
+            throw new ArimadbException(
+                    ErrorCode.WORKER_DECOMMISSIONED,
+                    "worker %d was decommissioned; stop it, or empty its data directory to add it again".formatted(id));
+        }
+    }
+}

@@ -26,8 +26,9 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                 .filter(worker -> worker.diskId().equals(diskId));
     }
 
-    WorkerEntry createRegistration(NodeAddress address, String diskId, long version) {
+    WorkerEntry createRegistration(NodeAddress address, String diskId, String previousDiskId, long version) {
         return findByDiskId(diskId)
+                .or(() -> findByDiskId(previousDiskId))
                 .map(known -> new WorkerEntry(known.id(), address, diskId, known.state(), version))
                 .orElseGet(() -> new WorkerEntry(chooseId(address), address, diskId, WorkerState.ACTIVE, version));
     }
@@ -40,11 +41,34 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                 .orElse(workersById.size() + 1);
     }
 
-    WorkerRegistry setState(int workerId, WorkerState state, long version, BlockRegistry blocks) {
-        WorkerEntry worker = workersById.get(workerId);
-        if (worker == null) {
-            throw new ArimadbException(ErrorCode.UNDEFINED_OBJECT, "worker %d does not exist".formatted(workerId));
+    WorkerRegistry decommissionWorker(int workerId, int replicationFactor, long version, BlockRegistry blocks) {
+        if (getWorker(workerId).state() == WorkerState.REMOVED) {
+            throw createUndefinedWorkerException(workerId);
         }
+        long remainingCount = workersById.values().stream()
+                .filter(worker -> worker.state() == WorkerState.ACTIVE && worker.id() != workerId)
+                .count();
+        if (remainingCount < replicationFactor) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot decommission worker %d: %d workers would remain, and the replication factor is %d"
+                            .formatted(workerId, remainingCount, replicationFactor));
+        }
+        return setState(workerId, WorkerState.DRAINING, version, blocks);
+    }
+
+    /** A new disk can make a draining worker active again after the leader has decided to remove it. */
+    WorkerRegistry removeWorker(int workerId, long version, BlockRegistry blocks) {
+        if (getWorker(workerId).state() != WorkerState.DRAINING) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot remove worker %d, which is not being decommissioned".formatted(workerId));
+        }
+        return setState(workerId, WorkerState.REMOVED, version, blocks);
+    }
+
+    WorkerRegistry setState(int workerId, WorkerState state, long version, BlockRegistry blocks) {
+        WorkerEntry worker = getWorker(workerId);
         if (state == WorkerState.REMOVED && blocks.hasReplicaOn(workerId)) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -57,5 +81,14 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
         return workerIds.stream()
                 .map(workersById::get)
                 .anyMatch(worker -> worker != null && worker.state() == WorkerState.REMOVED);
+    }
+
+    private WorkerEntry getWorker(int workerId) {
+        return Optional.ofNullable(workersById.get(workerId))
+                .orElseThrow(() -> createUndefinedWorkerException(workerId));
+    }
+
+    private static ArimadbException createUndefinedWorkerException(int workerId) {
+        return new ArimadbException(ErrorCode.UNDEFINED_OBJECT, "worker %d does not exist".formatted(workerId));
     }
 }

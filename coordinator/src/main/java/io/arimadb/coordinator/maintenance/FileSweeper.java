@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *       such a copy a replica again, by CopyBlock and then a commit. A CopyBlock after the listing changes the worker's
  *       copy token, and the worker then ignores the request. A CopyBlock before the listing has its commit decided when
  *       the fence record is applied: this epoch's repairs run on the same thread and resolve their commits first, an
- *       earlier epoch can no longer commit, and no later epoch had begun.
+ *       earlier epoch can no longer commit, and no later epoch had begun. The blocks of open transactions are left
+ *       alone, since their commits can also name replicas.
  * </ul>
  */
 final class FileSweeper {
@@ -59,6 +60,7 @@ final class FileSweeper {
         return createRequest(
                         inventory,
                         blockId -> !view.getState().getReplicas(blockId).contains(workerId)
+                                && !view.getState().isTransactionOpen(blockId.transactionId())
                                 && view.isFullyReplicated(blockId))
                 .setCopyToken(inventory.copyToken());
     }

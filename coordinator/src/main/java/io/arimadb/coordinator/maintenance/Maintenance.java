@@ -42,7 +42,7 @@ public final class Maintenance implements Catalog.LeaderService {
                 .toList();
         ReplicaView view =
                 new ReplicaView(state, liveWorkers, InventoryReader.readInventories(context, state, liveWorkers));
-        return state.getTables().stream().map(view::describeTable).toList();
+        return view.describeTables();
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.arimadb.coordinator.maintenance;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.OpenTransaction;
-import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import java.time.Duration;
 import java.util.Collections;
@@ -66,7 +65,7 @@ final class ReplicaManager {
                     !overdueIds.contains(workerId) && !Collections.disjoint(writers, state.getOpenTransactions());
             if (!awaitsWriters
                     && state.getAllReplicas().values().stream().noneMatch(replicas -> replicas.contains(workerId))) {
-                context.catalog().executeAsLeader(epoch, CatalogCommands.setWorkerState(workerId, WorkerState.REMOVED));
+                context.catalog().executeAsLeader(epoch, CatalogCommands.removeWorker(workerId));
                 LOGGER.info("Worker {} is decommissioned and can be stopped", workerId);
             }
         }

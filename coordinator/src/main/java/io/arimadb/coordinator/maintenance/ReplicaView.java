@@ -2,9 +2,10 @@ package io.arimadb.coordinator.maintenance;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.arimadb.coordinator.catalog.BlockEntry;
+import com.google.common.collect.Multimaps;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UncommittedBlock;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.storage.BlockId;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The catalog's replicas, combined with the workers' liveness and inventories at one moment. */
 final class ReplicaView {
@@ -78,17 +80,33 @@ final class ReplicaView {
         return listAvailableReplicas(blockId).size() >= state.getReplicationFactor();
     }
 
-    TableReplication describeTable(TableSnapshot table) {
-        Set<BlockId> blockIds = table.blocksById().keySet();
+    /** Returns the health of each table, in order of name. */
+    List<TableReplication> describeTables() {
+        ListMultimap<String, UncommittedBlock> uncommittedByTable =
+                Multimaps.index(state.getUncommittedBlocks(), UncommittedBlock::tableName);
+        return Stream.concat(state.getTables().stream().map(TableSnapshot::name), uncommittedByTable.keySet().stream())
+                .distinct()
+                .sorted()
+                .map(name -> describeTable(name, uncommittedByTable.get(name)))
+                .toList();
+    }
+
+    private TableReplication describeTable(String name, List<UncommittedBlock> uncommittedBlocks) {
+        Map<BlockId, Long> byteCounts = new HashMap<>();
+        state.findTable(name)
+                .ifPresent(table -> table.getBlocks().forEach(block -> byteCounts.put(block.id(), block.byteCount())));
+        uncommittedBlocks.forEach(block -> byteCounts.put(block.id(), block.byteCount()));
+        Set<BlockId> blockIds = byteCounts.keySet();
         return new TableReplication(
-                table.name(),
+                name,
                 blockIds.size(),
-                table.getBlocks().stream().mapToLong(BlockEntry::byteCount).sum(),
+                byteCounts.values().stream().mapToLong(Long::longValue).sum(),
                 (int) blockIds.stream()
                         .filter(blockId -> !isFullyReplicated(blockId))
                         .count(),
                 (int) blockIds.stream()
                         .filter(blockId -> listAvailableReplicas(blockId).isEmpty())
-                        .count());
+                        .count(),
+                uncommittedBlocks.size());
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.maintenance;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import io.arimadb.common.ArimadbException;
@@ -81,7 +82,7 @@ final class TableCompactor {
             return false;
         }
         List<BlockEntry> sources = CompactionPlanner.chooseSources(
-                table, block -> !listLiveReplicas(block).isEmpty());
+                table, block -> !listLiveReplicas(block).isEmpty() || table.isFullyDeleted(block));
         if (sources.isEmpty()) {
             return false;
         }
@@ -100,10 +101,14 @@ final class TableCompactor {
 
     private WrittenBlock mergeBlocks(TableSnapshot table, List<BlockEntry> sources, BlockTarget target) {
         CompactBlocksRequest.Builder request = CompactBlocksRequest.newBuilder().setTarget(target);
-        for (BlockEntry source : sources) {
+        // A lost block can leave the table this way, once its owner has deleted all its keys.
+        for (BlockEntry source : Iterables.filter(sources, block -> !table.isFullyDeleted(block))) {
             request.addSourcesBuilder()
                     .setBlock(table.toVisibleBlock(source))
                     .addAllWorkerIds(listLiveReplicas(source));
+        }
+        if (request.getSourcesCount() == 0) {
+            return WrittenBlock.getDefaultInstance();
         }
         return RpcCalls.call(() -> context.createStub(target.getReplicaWorkerIds(0), COMPACTION_TIMEOUT)
                 .compactBlocks(request.build()));

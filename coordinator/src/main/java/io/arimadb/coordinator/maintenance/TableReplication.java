@@ -1,10 +1,17 @@
 package io.arimadb.coordinator.maintenance;
 
 /**
- * The replication health of a table. A replica is available if its worker is live and has an intact copy.
+ * The replication health of a table. A replica is available if its worker is live and has an intact copy. All
+ * counts include the blocks of open transactions, which can be those of a table that does not exist yet.
  *
  * @param underReplicatedBlockCount the blocks with fewer than {@code replication_factor} available replicas
  * @param unavailableBlockCount the blocks with no available replica
+ * @param uncommittedBlockCount the blocks of open transactions
  */
 public record TableReplication(
-        String tableName, int blockCount, long byteCount, int underReplicatedBlockCount, int unavailableBlockCount) {}
+        String tableName,
+        int blockCount,
+        long byteCount,
+        int underReplicatedBlockCount,
+        int unavailableBlockCount,
+        int uncommittedBlockCount) {}

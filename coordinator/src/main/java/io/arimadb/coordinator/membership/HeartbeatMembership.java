@@ -1,10 +1,6 @@
 package io.arimadb.coordinator.membership;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.coordinator.catalog.CatalogCommands;
-import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.proto.Heartbeat;
@@ -45,24 +41,6 @@ public final class HeartbeatMembership implements Membership {
                 .findWorker(workerId)
                 .filter(worker -> worker.state() != WorkerState.REMOVED)
                 .map(this::toStatus);
-    }
-
-    @Override
-    public void decommissionWorker(int workerId) {
-        CatalogState state = catalog.read();
-        if (getStatus(workerId).isEmpty()) {
-            throw new ArimadbException(ErrorCode.UNDEFINED_OBJECT, "worker %d does not exist".formatted(workerId));
-        }
-        long remainingCount = state.getWorkers().stream()
-                .filter(worker -> worker.state() == WorkerState.ACTIVE && worker.id() != workerId)
-                .count();
-        if (remainingCount < state.getReplicationFactor()) {
-            throw new ArimadbException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "cannot decommission worker %d: %d workers would remain, and the replication factor is %d"
-                            .formatted(workerId, remainingCount, state.getReplicationFactor()));
-        }
-        catalog.execute(CatalogCommands.setWorkerState(workerId, WorkerState.DRAINING));
     }
 
     void recordHeartbeat(long streamId, Heartbeat heartbeat) {

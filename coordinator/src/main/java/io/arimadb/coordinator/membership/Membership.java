@@ -11,12 +11,6 @@ public interface Membership {
     /** Returns the status of a worker, or empty if {@code workerId} is not registered. */
     Optional<WorkerStatus> getStatus(int workerId);
 
-    /**
-     * Starts moving a worker's replicas to other workers. The worker is removed once it holds none.
-     * Fails if fewer than {@code replication_factor} workers would remain.
-     */
-    void decommissionWorker(int workerId);
-
     /** Returns the ids of the live workers, including draining ones, in ascending order. */
     default List<Integer> getLiveWorkers() {
         return getWorkers().stream()

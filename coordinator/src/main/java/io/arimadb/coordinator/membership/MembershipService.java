@@ -3,11 +3,9 @@ package io.arimadb.coordinator.membership;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
-import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -44,53 +42,13 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
             // Before the read, which waits for an election that this report must be able to prevent.
             catalog.getWitnessReports()
                     .reportPosition("the worker at " + request.getAddress(), request.getCatalogPosition());
-            CatalogState state = catalog.read();
-            checkClusterId(state, request);
-            return JoinClusterResponse.newBuilder()
-                    .setClusterId(state.getClusterId())
-                    .setWorkerId(registerWorker(state, NodeAddress.parse(request.getAddress()), request.getDiskId()))
-                    .build();
+            return new WorkerRegistrar(catalog, membership, directory).registerWorker(request);
         });
     }
 
     @Override
     public StreamObserver<Heartbeat> sendHeartbeats(StreamObserver<DirectoryUpdate> updates) {
         return new HeartbeatObserver(updates);
-    }
-
-    /** Garbage collection would delete the blocks of another cluster's disk, or mistake them for its own. */
-    private static void checkClusterId(CatalogState state, JoinClusterRequest request) {
-        if (state.getClusterId().isEmpty()) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "the cluster has not been created yet");
-        }
-        if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(state.getClusterId())) {
-            throw createRefusal("the data directory belongs to cluster %s, but the coordinators to cluster %s"
-                    .formatted(request.getClusterId(), state.getClusterId()));
-        }
-    }
-
-    private int registerWorker(CatalogState state, NodeAddress address, String diskId) {
-        WorkerEntry known = state.findWorkerByDiskId(diskId).orElse(null);
-        if (known != null) {
-            if (known.state() == WorkerState.REMOVED) {
-                throw new ArimadbException(
-                        ErrorCode.WORKER_DECOMMISSIONED,
-                        "worker %d was decommissioned; stop it, or empty its data directory to add it again"
-                                .formatted(known.id()));
-            }
-            if (known.address().equals(address)) {
-                return known.id();
-            }
-            if (membership.isLive(known.id())) {
-                throw createRefusal("the data directory is a copy of that of worker %d, which is running at %s"
-                        .formatted(known.id(), known.address()));
-            }
-        }
-        return Math.toIntExact(catalog.execute(CatalogCommands.registerWorker(address, diskId)));
-    }
-
-    private static ArimadbException createRefusal(String message) {
-        return new ArimadbException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     }
 
     private void updateDirectory(CatalogState state) {

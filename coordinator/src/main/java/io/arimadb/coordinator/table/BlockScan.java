@@ -26,9 +26,9 @@ final class BlockScan implements AutoCloseable {
         this.reader = reader;
         this.block = block;
         request = ScanBlockRequest.newBuilder()
-                .setBlock(reader.table().toVisibleBlock(block))
+                .setBlock(reader.toVisibleBlock(block))
                 .addAllColumnIndexes(scan.columnIndexes())
-                .setRange(BlockMessages.toMessage(reader.range()))
+                .setRange(BlockMessages.toMessage(reader.getRange()))
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);
         limit = scan.limit();
         rowByteCount = Math.max(Long.BYTES * (scan.columnIndexes().size() + 1L), block.byteCount() / block.rowCount());

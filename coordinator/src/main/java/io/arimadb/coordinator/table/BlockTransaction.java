@@ -15,7 +15,7 @@ import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.block.BlockEncoder;
@@ -87,20 +87,22 @@ final class BlockTransaction implements Transaction {
 
     /** Buffered rows are deleted in memory and follow the tombstone, so a series of corrections shares one block. */
     @Override
-    public synchronized long deleteRange(String tableName, KeyRange range) {
+    public synchronized long deleteRanges(String tableName, KeyRangeSet keys) {
         PendingRows pending = getPendingRows(tableName);
+        if (keys.isEmpty()) {
+            return 0;
+        }
         pending.awaitWrites();
         // Replaying deletions of other ranges would make a long series of corrections cubic in its length.
         List<TableStatement> relevantStatements = statements.stream()
-                .filter(statement -> !statement.hasDelete()
-                        || BlockMessages.fromMessage(statement.getDelete()).overlaps(range))
+                .filter(statement ->
+                        !statement.hasDelete() || keys.overlaps(BlockMessages.fromMessage(statement.getDelete())))
                 .toList();
-        try (ReadView view =
+        try (SnapshotView view =
                 new SnapshotView(catalog, catalog.read().previewStatements(user, relevantStatements), client)) {
-            long storedRowCount =
-                    view.aggregateRows(tableName, range, List.of()).rowCount();
-            statements.add(TableStatements.deleteRange(pending.table, range));
-            return storedRowCount + pending.deleteBufferedRows(range);
+            long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
+            keys.ranges().forEach(range -> statements.add(TableStatements.deleteRange(pending.table, range)));
+            return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }
 
@@ -122,6 +124,7 @@ final class BlockTransaction implements Transaction {
     public synchronized void addBlock(String tableName, WrittenBlock block) {
         if (block.getRowCount() > 0) {
             getPendingRows(tableName).writes.add(Futures.immediateFuture(block));
+            tables.getRegistrar().addBlock(tableName, block);
         }
     }
 
@@ -136,7 +139,11 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized ReadView openView() {
         pendingByTable.values().forEach(PendingRows::flush);
-        return new SnapshotView(catalog, previewStatements(), client);
+        ReadView view = new SnapshotView(catalog, previewStatements(), client);
+        if (transactionId != null) {
+            tables.getRegistrar().flushBlocks(transactionId);
+        }
+        return view;
     }
 
     @Override
@@ -144,7 +151,7 @@ final class BlockTransaction implements Transaction {
         checkState(!isClosed, "the transaction has ended");
         pendingByTable.values().forEach(PendingRows::flush);
         if (verifier != null) {
-            statements.replaceAll(verifier::verifyReplicas);
+            verifier.verifyReplicas(statements);
         }
         if (!statements.isEmpty() || transactionId != null) {
             catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
@@ -177,7 +184,7 @@ final class BlockTransaction implements Transaction {
 
     private synchronized BlockId createBlockId() {
         if (verifier == null) {
-            verifier = new ReplicaVerifier(client, placement);
+            verifier = new ReplicaVerifier(catalog, client, placement);
         }
         return new BlockId(getTransactionId(), blockCount++);
     }
@@ -234,11 +241,11 @@ final class BlockTransaction implements Transaction {
             }
         }
 
-        int deleteBufferedRows(KeyRange range) {
+        int deleteBufferedRows(KeyRangeSet deletedKeys) {
             RowBatch rows = buffer.build();
             long[] keys = rows.getColumn(table.schema().timeColumnIndex()).getLongs();
             RowBatch retained = rows.selectRows(IntStream.range(0, rows.getRowCount())
-                    .filter(index -> !range.contains(keys[index]))
+                    .filter(index -> !deletedKeys.contains(keys[index]))
                     .toArray());
             buffer.appendRows(retained, 0, retained.getRowCount());
             return rows.getRowCount() - retained.getRowCount();

@@ -40,7 +40,7 @@ final class OrderedScan implements RowCursor {
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
         keyColumnIndex = request.columnIndexes().size();
         remainingLimit = request.limit();
-        TableSchema schema = reader.table().schema();
+        TableSchema schema = reader.getTable().schema();
         List<Integer> columnIndexes = new ArrayList<>(request.columnIndexes());
         columnIndexes.add(schema.timeColumnIndex());
         output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));

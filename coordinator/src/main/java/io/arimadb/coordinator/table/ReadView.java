@@ -4,14 +4,18 @@ import io.arimadb.storage.KeyRange;
 import java.util.List;
 import java.util.Optional;
 
-/** A consistent snapshot of all tables. Its blocks are not garbage-collected until it is closed. Thread-safe. */
+/** A consistent snapshot of all tables. Thread-safe. */
 public interface ReadView extends AutoCloseable {
     /** Returns the tables in order of name. */
     List<TableDescription> listTables();
 
     Optional<TableDescription> findTable(String tableName);
 
-    /** Like {@link #findTable}, but throws {@code UNDEFINED_TABLE}. */
+    /**
+     * Like {@link #findTable}, but throws {@code UNDEFINED_TABLE}, and keeps the table's blocks from garbage collection
+     * until this view is closed. A statement must call it for all its tables when it starts: a scan that opens later
+     * would pin too late.
+     */
     TableDescription getTable(String tableName);
 
     /** Starts a scan, which must be closed before this view. */

@@ -1,92 +1,151 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Restores a transaction's replicas before its commit. A worker that acknowledged a block may since have come back with
- * an old or empty disk, lost a file or been decommissioned, and repair does not cover uncommitted blocks.
+ * Gives each block of a transaction {@code replication_factor} live replicas before its commit. A worker that
+ * acknowledged a block may since have stopped, come back with an old or empty disk, lost a file or been decommissioned.
+ * The commit does not wait for repair, which gives a stopped worker a minute to return.
  */
 final class ReplicaVerifier {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
     private static final int MAX_CONCURRENT_COPIES = 4;
+    private static final int MAX_ROUND_COUNT = 8;
 
+    private final Catalog catalog;
     private final BlockClient client;
     private final BlockPlacement placement;
-    private final Map<Integer, WorkerStatus> initialStatuses;
+    /** The workers' statuses at a time before each listed replica was written or verified. */
+    private Map<Integer, WorkerStatus> verifiedStatuses;
 
     /** Must be called before the transaction's first write. */
-    ReplicaVerifier(BlockClient client, BlockPlacement placement) {
+    ReplicaVerifier(Catalog catalog, BlockClient client, BlockPlacement placement) {
+        this.catalog = catalog;
         this.client = client;
         this.placement = placement;
-        initialStatuses = Maps.uniqueIndex(client.membership().getWorkers(), WorkerStatus::id);
+        verifiedStatuses = getStatuses();
     }
 
-    /** Returns {@code statement} with replicas that hold its blocks, or throws if too few can be restored. */
-    TableStatement verifyReplicas(TableStatement statement) {
+    /**
+     * Replaces the statements by ones whose replicas are live and hold their blocks, or throws if too few can be
+     * restored. Copying can take minutes, so it repeats until no listed worker has changed during a round.
+     */
+    void verifyReplicas(List<TableStatement> statements) {
+        for (int roundCount = 0; roundCount < MAX_ROUND_COUNT; roundCount++) {
+            Map<Integer, WorkerStatus> statuses = getStatuses();
+            Set<Integer> suspectIds = statements.stream()
+                    .flatMap(statement -> statement.getAppend().getBlocksList().stream())
+                    .flatMap(block -> block.getReplicaWorkerIdsList().stream())
+                    .filter(workerId -> !isUnchanged(workerId, statuses))
+                    .collect(Collectors.toSet());
+            if (suspectIds.isEmpty()) {
+                return;
+            }
+            statements.replaceAll(statement -> restoreReplicas(statement, suspectIds));
+            verifiedStatuses = statuses;
+        }
+        throw new ArimadbException(
+                ErrorCode.UNAVAILABLE,
+                "cannot commit: workers failed in each of %d rounds of restoring the transaction's replicas"
+                        .formatted(MAX_ROUND_COUNT));
+    }
+
+    private Map<Integer, WorkerStatus> getStatuses() {
+        return Maps.uniqueIndex(client.membership().getWorkers(), WorkerStatus::id);
+    }
+
+    private boolean isUnchanged(int workerId, Map<Integer, WorkerStatus> statuses) {
+        WorkerStatus verified = verifiedStatuses.get(workerId);
+        WorkerStatus current = statuses.get(workerId);
+        return verified != null
+                && current != null
+                && current.live()
+                && verified.bootId() == current.bootId()
+                && verified.lostBlockCount() == current.lostBlockCount();
+    }
+
+    private TableStatement restoreReplicas(TableStatement statement, Set<Integer> suspectIds) {
         if (!statement.hasAppend()) {
             return statement;
         }
-        List<WrittenBlock> blocks = TaskGroup.mapConcurrently(
-                statement.getAppend().getBlocksList(),
-                MAX_CONCURRENT_COPIES,
-                block -> verifyBlock(statement.getTableName(), block));
-        return statement.toBuilder()
-                .setAppend(TableStatement.Append.newBuilder().addAllBlocks(blocks))
-                .build();
+        try {
+            List<WrittenBlock> blocks = TaskGroup.mapConcurrently(
+                    statement.getAppend().getBlocksList(),
+                    MAX_CONCURRENT_COPIES,
+                    block -> restoreBlock(statement.getTableName(), block, suspectIds));
+            return statement.toBuilder()
+                    .setAppend(TableStatement.Append.newBuilder().addAllBlocks(blocks))
+                    .build();
+        } catch (ArimadbException e) {
+            throw e.isRetryable()
+                    ? new ArimadbException(
+                            e.getCode(),
+                            "cannot commit: rows written to table \"%s\" have lost a replica, which cannot be restored: %s"
+                                    .formatted(statement.getTableName(), e.getMessage()),
+                            e)
+                    : e;
+        }
     }
 
-    private WrittenBlock verifyBlock(String tableName, WrittenBlock block) {
-        WrittenBlock verified = block;
+    private WrittenBlock restoreBlock(String tableName, WrittenBlock block, Set<Integer> suspectIds) {
+        WrittenBlock restored = block;
         for (int index = 0; index < block.getReplicaWorkerIdsCount(); index++) {
             int workerId = block.getReplicaWorkerIds(index);
-            if (!isUnchanged(workerId)) {
-                WrittenBlock current = verified;
+            if (suspectIds.contains(workerId)) {
+                WrittenBlock current = restored;
                 int holderId = client.retryWhileUnavailable(() -> restoreReplica(tableName, current, workerId));
-                verified =
+                restored =
                         current.toBuilder().setReplicaWorkerIds(index, holderId).build();
             }
         }
-        return verified;
+        return restored;
     }
 
-    private boolean isUnchanged(int workerId) {
-        WorkerStatus initial = initialStatuses.get(workerId);
-        WorkerStatus current = client.membership().getStatus(workerId).orElse(null);
-        return initial != null
-                && current != null
-                && initial.bootId() == current.bootId()
-                && initial.lostBlockCount() == current.lostBlockCount();
-    }
-
-    /** Returns {@code workerId} once it has an intact copy, or another worker that took the copy instead. */
+    /** Returns a worker with an intact copy: preferably {@code workerId}, then one that repair has chosen. */
     private int restoreReplica(String tableName, WrittenBlock block, int workerId) {
-        BlockTarget target = placement.chooseTarget(tableName, BlockMessages.fromMessage(block.getId()));
-        List<Integer> candidates =
-                Lists.newArrayList(Iterables.concat(target.getReplicaWorkerIdsList(), target.getSpareWorkerIdsList()));
-        candidates.removeAll(block.getReplicaWorkerIdsList());
-        if (client.membership().isLive(workerId)) {
-            candidates.addFirst(workerId);
-        }
+        BlockId id = BlockMessages.fromMessage(block.getId());
+        BlockTarget target = placement.chooseTarget(tableName, id);
+        List<Integer> replicas = block.getReplicaWorkerIdsList();
+        List<Integer> repairedReplicas = catalog.getLocalState().getReplicas(id);
+        List<Integer> candidates = Stream.of(
+                        List.of(workerId),
+                        repairedReplicas,
+                        target.getReplicaWorkerIdsList(),
+                        target.getSpareWorkerIdsList())
+                .flatMap(List::stream)
+                .distinct()
+                .filter(candidateId -> candidateId == workerId || !replicas.contains(candidateId))
+                .filter(client.membership()::isLive)
+                .toList();
+        List<Integer> sources = Stream.concat(repairedReplicas.stream(), replicas.stream())
+                .distinct()
+                .filter(client.membership()::isLive)
+                .toList();
         return client.getScheduler().callAnyWorker(candidates, HEDGE_DELAY, candidateId -> {
             client.getStub(candidateId)
                     .withDeadlineAfter(COPY_TIMEOUT)
                     .copyBlock(CopyBlockRequest.newBuilder()
                             .setId(block.getId())
-                            .addAllSourceWorkerIds(
-                                    Iterables.filter(block.getReplicaWorkerIdsList(), id -> id != candidateId))
+                            .addAllSourceWorkerIds(Iterables.filter(sources, sourceId -> !sourceId.equals(candidateId)))
                             .build());
             return candidateId;
         });

@@ -26,6 +26,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private final Catalog catalog;
     private final BlockClient client;
     private final BlockPlacement placement;
+    private final BlockRegistrar registrar;
     private final FairExecutor encoder =
             new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
     private final int writeBudgetBytes = Math.clamp(
@@ -38,6 +39,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         this.catalog = catalog;
         this.client = client;
         this.placement = placement;
+        registrar = new BlockRegistrar(catalog);
     }
 
     @Override
@@ -47,7 +49,12 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     @Override
     public void close() {
+        registrar.close();
         encoder.close();
+    }
+
+    BlockRegistrar getRegistrar() {
+        return registrar;
     }
 
     /** Sorts, encodes and replicates {@code rows} in the background. Blocks while too many bytes are in flight. */
@@ -61,6 +68,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                     rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
             WrittenBlock written = client.retryWhileUnavailable(
                     () -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+            registrar.addBlock(table.name(), written);
             return written.toBuilder()
                     .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
                     .build();

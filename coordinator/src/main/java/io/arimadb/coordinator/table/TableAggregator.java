@@ -29,20 +29,21 @@ import java.util.stream.IntStream;
 /** Has the workers aggregate each block, and combines their results. */
 final class TableAggregator {
     private static final int BLOCKS_PER_REQUEST = 8;
+    private static final int TARGET_RANGES_PER_REQUEST = 16_384;
     private static final int REQUESTS_PER_WORKER = 2;
 
     private TableAggregator() {}
 
-    static Aggregates aggregateRows(TableReader reader, List<Integer> columnIndexes) {
+    /** Aggregates {@code readBlocks}, which come from {@link TableReader#listBlocks}. */
+    static Aggregates aggregateRows(TableReader reader, List<BlockEntry> readBlocks, List<Integer> columnIndexes) {
+        int groupSize = Math.clamp(TARGET_RANGES_PER_REQUEST / reader.getMaxHiddenRangeCount(), 1, BLOCKS_PER_REQUEST);
         List<List<BlockEntry>> groups = new ArrayList<>();
-        Multimaps.asMap(Multimaps.index(
-                        reader.listBlocks(),
-                        block -> Set.copyOf(reader.replicaFinder().apply(block.id()))))
-                .forEach((_, blocks) -> groups.addAll(Lists.partition(blocks, BLOCKS_PER_REQUEST)));
+        Multimaps.asMap(Multimaps.index(readBlocks, block -> Set.copyOf(reader.getReplicas(block))))
+                .forEach((_, blocks) -> groups.addAll(Lists.partition(blocks, groupSize)));
         // Interleaves the replica sets, so that all workers are busy at once.
         groups.sort(Comparator.comparing(blocks -> blocks.getFirst().id()));
         int concurrency = REQUESTS_PER_WORKER
-                * Math.max(1, reader.client().membership().getLiveWorkers().size());
+                * Math.max(1, reader.getClient().membership().getLiveWorkers().size());
         // In order of block id, so that a floating-point sum does not depend on placement.
         Map<BlockId, BlockAggregate> results = new TreeMap<>();
         TaskGroup.mapConcurrently(groups, concurrency, group -> aggregateGroup(reader, group, columnIndexes))
@@ -55,7 +56,7 @@ final class TableAggregator {
                     .filter(part -> part.getValueCount() > 0)
                     .toList();
             columns.add(combineParts(
-                    reader.table().schema().columns().get(columnIndex).type(), parts));
+                    reader.getTable().schema().columns().get(columnIndex).type(), parts));
         }
         return new Aggregates(
                 blocks.stream().mapToLong(BlockAggregate::getRowCount).sum(), columns);
@@ -65,9 +66,9 @@ final class TableAggregator {
     private static Map<BlockId, BlockAggregate> aggregateGroup(
             TableReader reader, List<BlockEntry> blocks, List<Integer> columnIndexes) {
         try {
-            return reader.client()
+            return reader.getClient()
                     .readReplica(
-                            reader.replicaFinder().apply(blocks.getFirst().id()),
+                            reader.getReplicas(blocks.getFirst()),
                             stub -> aggregateBlocks(stub, reader, blocks, columnIndexes));
         } catch (ArimadbException e) {
             if (!e.isRetryable()) {
@@ -88,9 +89,9 @@ final class TableAggregator {
             List<BlockEntry> blocks,
             List<Integer> columnIndexes) {
         AggregateBlocksResponse response = stub.aggregateBlocks(AggregateBlocksRequest.newBuilder()
-                .addAllBlocks(Lists.transform(blocks, reader.table()::toVisibleBlock))
+                .addAllBlocks(Lists.transform(blocks, reader::toVisibleBlock))
                 .addAllColumnIndexes(columnIndexes)
-                .setRange(BlockMessages.toMessage(reader.range()))
+                .setRange(BlockMessages.toMessage(reader.getRange()))
                 .build());
         return IntStream.range(0, blocks.size())
                 .boxed()

@@ -4,6 +4,7 @@ import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.util.function.LongConsumer;
@@ -36,8 +37,15 @@ public interface Transaction extends AutoCloseable {
      */
     void append(String tableName, RowBatch rows);
 
-    /** Deletes the rows whose keys are in {@code range}, and returns their count. */
-    long deleteRange(String tableName, KeyRange range);
+    /**
+     * Deletes the rows that have one of {@code keys}, and returns their count. It also works on blocks that are lost;
+     * see {@link DeletionCounter}.
+     */
+    long deleteRanges(String tableName, KeyRangeSet keys);
+
+    default long deleteRange(String tableName, KeyRange range) {
+        return deleteRanges(tableName, KeyRangeSet.of(range));
+    }
 
     /**
      * Creates the table {@code (ts bigint, value double precision)} and has the workers fill it.
@@ -62,7 +70,7 @@ public interface Transaction extends AutoCloseable {
     ReadView openView();
 
     /**
-     * Returns once all rows are durable on {@code replication_factor} workers and the commit record is durable on a
+     * Returns once all rows are durable on {@code replication_factor} live workers and the commit record is durable on a
      * majority of coordinators. After a failure other than {@code OUTCOME_UNKNOWN}, nothing was committed.
      */
     void commit();

@@ -13,11 +13,13 @@ import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,10 +183,64 @@ class CatalogStateMachineTest {
                 .isEqualTo(1);
         assertThat(catalog.execute(CatalogCommands.registerWorker(first, "disk-a")))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void workerTransitionsAreCheckedWhenTheyAreApplied() {
+        IntStream.rangeClosed(1, 4)
+                .forEach(id ->
+                        catalog.execute(CatalogCommands.registerWorker(new NodeAddress("worker", id), "disk-" + id)));
+        ErrorCode code = ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE;
         assertCommandRefused(
-                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "replicas",
-                CatalogCommands.setWorkerState(1, WorkerState.REMOVED));
+                ErrorCode.INSUFFICIENT_PRIVILEGE, "decommission", CatalogCommands.decommissionWorker("owner", 1));
+
+        catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 1));
+        catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 3));
+        assertCommandRefused(code, "1 workers would remain", CatalogCommands.decommissionWorker(ADMINISTRATOR, 4));
+        assertCommandRefused(code, "replicas", CatalogCommands.removeWorker(1));
+
+        NodeAddress third = new NodeAddress("worker", 3);
+        catalog.execute(CatalogCommands.registerWorker(third, "new-disk"));
+        assertCommandRefused(code, "not being decommissioned", CatalogCommands.removeWorker(3));
+
+        catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 3));
+        catalog.execute(CatalogCommands.removeWorker(3));
+        assertCommandRefused(
+                ErrorCode.UNDEFINED_OBJECT,
+                "worker 3 does not exist",
+                CatalogCommands.decommissionWorker(ADMINISTRATOR, 3));
+        assertCommandRefused(
+                ErrorCode.WORKER_DECOMMISSIONED,
+                "worker 3",
+                CatalogCommands.replaceDiskId(third, "new-disk", "moved-disk"));
+    }
+
+    @Test
+    void uncommittedBlocksSurviveASnapshotAndEndWithTheirTransaction() {
+        WrittenBlock committed = fixture.createBlock(0, 0);
+        WrittenBlock abandoned = fixture.createBlock(1, 1);
+        BlockId committedId = BlockMessages.fromMessage(committed.getId());
+        long transactionId = fixture.beginTransaction();
+        CatalogCommand registration = CatalogCommands.addUncommittedBlocks(
+                List.of(Map.entry(committed, "load"), Map.entry(abandoned, "load")));
+        catalog.execute(registration);
+        catalog.execute(CatalogCommands.changeReplicas(
+                fixture.beginTransaction(), List.of(new ReplicaChange(committedId, List.of(3), List.of(1)))));
+        catalog.execute(registration);
+
+        CatalogState restored = CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read()));
+        assertThat(restored.getUncommittedBlocks())
+                .hasSize(2)
+                .isEqualTo(catalog.read().getUncommittedBlocks());
+        assertThat(restored.getReplicas(committedId)).containsExactly(2, 3);
+
+        catalog.execute(CatalogCommands.commitTransaction(
+                transactionId, "owner", List.of(TableStatements.appendBlocks(getTable(), List.of(committed)))));
+        catalog.execute(registration);
+        assertThat(catalog.read().getUncommittedBlocks()).isEmpty();
+        assertThat(catalog.read().getReplicas(committedId)).containsExactly(1, 2, 3);
+        assertThat(catalog.read().isGarbage(BlockMessages.fromMessage(abandoned.getId())))
+                .isTrue();
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
+import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.storage.BlockId;
@@ -30,8 +32,8 @@ class GarbageCollectionTest extends MaintenanceTestBase {
     void retiredBlockWaitsForPinWithinGracePeriod() throws IOException {
         startCluster(1, 1);
         BlockId blockId = insertKeys(1, 2);
-        CatalogCommand pin =
-                CatalogCommands.pinTable(cluster.catalog.read(), getTable().id());
+        CatalogCommand pin = CatalogCommands.pinTables(
+                cluster.catalog.read(), List.of(getTable().id()));
         commit(transaction -> transaction.truncateTable(TABLE));
         manager.runRound();
         advanceClock(BlockReleaser.GRACE_PERIOD.minusSeconds(1));
@@ -42,6 +44,23 @@ class GarbageCollectionTest extends MaintenanceTestBase {
         assertThat(cluster.listBlocks(1)).containsExactly(blockId);
 
         cluster.catalog.execute(CatalogCommands.abortTransaction(readerId));
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void viewKeepsATableWhoseScanOpensLate() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 2);
+        try (Transaction reader = cluster.begin();
+                ReadView view = reader.openView()) {
+            long tableId = view.getTable(TABLE).id();
+            commit(transaction -> transaction.truncateTable(TABLE));
+            InProcessCluster.waitUntil(() -> cluster.catalog.read().getOpenTransactions().stream()
+                    .anyMatch(open -> open.pinnedTableIds().contains(tableId)));
+            runRounds(4);
+
+            assertThat(readKeys(view)).containsExactly(1L, 2L);
+        }
         runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
     }
 

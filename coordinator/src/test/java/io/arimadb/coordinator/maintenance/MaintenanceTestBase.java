@@ -3,7 +3,9 @@ package io.arimadb.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
@@ -100,6 +102,21 @@ abstract class MaintenanceTestBase {
     BlockId insertKeys(long firstKey, long lastKey) {
         commit(transaction -> writeKeys(transaction, firstKey, lastKey));
         return getTable().blocksById().lastKey();
+    }
+
+    void replaceDisk(int workerId) throws IOException {
+        cluster.stopWorker(workerId);
+        cluster.deleteDataDirectory(workerId);
+        cluster.startWorker(workerId);
+    }
+
+    void decommissionWorker(int workerId) {
+        cluster.catalog.execute(CatalogCommands.decommissionWorker(User.FIRST_ADMINISTRATOR, workerId));
+    }
+
+    List<TableReplication> getHealth() {
+        return new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of)
+                .getReplicationHealth();
     }
 
     TableSnapshot getTable() {

@@ -19,20 +19,16 @@ class RepairTest extends MaintenanceTestBase {
     void restoresReplicasOnEmptyDiskAndReportsHealth() throws IOException {
         startCluster(2, 2);
         BlockId blockId = insertKeys(1, 2);
-        Maintenance maintenance =
-                new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of);
         replaceDisk(1);
-        assertThat(maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount())
-                .isOne();
+        assertThat(getHealth().getFirst().underReplicatedBlockCount()).isOne();
 
-        runRoundsUntil(() -> maintenance.getReplicationHealth().getFirst().underReplicatedBlockCount() == 0);
+        runRoundsUntil(() -> getHealth().getFirst().underReplicatedBlockCount() == 0);
 
         assertThat(cluster.listBlocks(1)).containsExactly(blockId);
         cluster.stopWorker(2);
         assertKeys(List.of(1L, 2L));
         cluster.stopWorker(1);
-        assertThat(maintenance.getReplicationHealth().getFirst().unavailableBlockCount())
-                .isOne();
+        assertThat(getHealth().getFirst().unavailableBlockCount()).isOne();
     }
 
     @Test
@@ -111,26 +107,38 @@ class RepairTest extends MaintenanceTestBase {
     }
 
     @Test
-    void decommissioningWaitsForTheOnlyCopyAndForOpenTransactions() throws IOException {
+    void decommissioningWaitsForTheOnlyCopy() throws IOException {
         startCluster(1, 1);
-        insertKeys(1, 1);
-        try (Transaction transaction = cluster.begin()) {
-            writeKeys(transaction, 2, 2);
-            cluster.addWorker();
-            cluster.membership.decommissionWorker(1);
-            for (int round = 0; round < 5; round++) {
-                manager.runRound();
-            }
-            transaction.commit();
-        }
+        insertKeys(1, 2);
+        cluster.addWorker();
+        decommissionWorker(1);
         cluster.stopWorker(1);
         runRounds(5);
         assertThat(cluster.membership.getStatus(1)).isPresent();
 
         cluster.startWorker(1);
         runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
-
         cluster.stopWorker(1);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
+    void decommissioningGivesOpenTransactionsAGracePeriodAndMovesTheirBlocks() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 1);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 2, 2);
+            cluster.addWorker();
+            decommissionWorker(1);
+            for (int round = 0; round < 5; round++) {
+                manager.runRound();
+            }
+            assertThat(cluster.membership.getStatus(1)).isPresent();
+
+            runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+            cluster.stopWorker(1);
+            transaction.commit();
+        }
         assertKeys(List.of(1L, 2L));
     }
 
@@ -141,11 +149,5 @@ class RepairTest extends MaintenanceTestBase {
         cluster.stopWorker(1);
         runRoundsUntil(() -> getReplicas(blockId).equals(List.of(2, 3)));
         return blockId;
-    }
-
-    private void replaceDisk(int workerId) throws IOException {
-        cluster.stopWorker(workerId);
-        cluster.deleteDataDirectory(workerId);
-        cluster.startWorker(workerId);
     }
 }

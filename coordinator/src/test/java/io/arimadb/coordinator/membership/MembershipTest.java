@@ -6,25 +6,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
-import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.WorkerIdCheck;
 import io.arimadb.rpc.proto.BlockData;
+import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.JoinClusterRequest;
+import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.MembershipServiceGrpc;
 import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.rpc.proto.WorkerIdentity;
+import io.arimadb.rpc.scheduler.SystemClock;
+import io.arimadb.storage.BlockId;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,8 +46,21 @@ class MembershipTest {
     private final InMemoryCatalog catalog = new InMemoryCatalog(1);
     private final RpcChannels channels = new RpcChannels(null);
     private final HeartbeatMembership membership = new HeartbeatMembership(catalog);
-    private final RpcServer server = RpcServer.start(
-            HOST, 0, null, List.of(new MembershipService(catalog, membership, new WorkerDirectory(channels))));
+    /** Receives the coordinator's calls to every worker, and answers as the disk {@link #servingDiskId}. */
+    private final RpcServer blockServer =
+            RpcServer.start(HOST, 0, null, List.of(new BlockServiceGrpc.BlockServiceImplBase() {
+                @Override
+                public void listBlocks(ListBlocksRequest request, StreamObserver<BlockIdList> observer) {
+                    RpcCalls.respond(
+                            observer,
+                            () -> BlockIdList.newBuilder()
+                                    .setDiskId(servingDiskId)
+                                    .build());
+                }
+            }));
+
+    private volatile String servingDiskId = "";
+    private final RpcServer server = startCoordinator(membership);
     private final NodeAddress coordinator = new NodeAddress(HOST, server.getPort());
     private final Map<WorkerMembership, WorkerDirectory> directoriesByWorker = new HashMap<>();
 
@@ -49,6 +71,7 @@ class MembershipTest {
     void stopNodes() {
         directoriesByWorker.keySet().forEach(WorkerMembership::close);
         server.close();
+        blockServer.close();
         channels.close();
     }
 
@@ -88,24 +111,82 @@ class MembershipTest {
     }
 
     @Test
+    void corruptIdentityFileDoesNotAdmitBlocksOfAnotherCluster() throws IOException {
+        Path segment = createSegmentWithBlock("disk");
+        Files.writeString(directory.resolve("disk/identity"), "not an identity file");
+        assertThatThrownBy(() -> startWorker("disk", 1)).hasMessageContaining("holds blocks of an unknown cluster");
+
+        Files.createFile(segment.resolve("cluster-other"));
+        String diskId = startWorker("disk", 1).getDiskId();
+
+        WorkerIdentity identity =
+                new MessageFile<>(0x41525749, WorkerIdentity.parser()).readMessage(directory.resolve("disk/identity"));
+        assertThatThrownBy(() -> sendJoin(identity.getClusterId(), diskId))
+                .hasMessageContaining("belongs to cluster other");
+        assertThat(membership.getWorkers()).isEmpty();
+    }
+
+    @Test
+    void segmentsKeepTheirClusterWhenTheIdentityFileIsLost() throws IOException {
+        Files.createDirectories(directory.resolve("disk/segment-0"));
+        stopWorker(joinWorker("disk", 1));
+        createSegmentWithBlock("disk");
+        Files.delete(directory.resolve("disk/identity"));
+        WorkerMembership restarted = joinWorker("disk", 1);
+        assertThat(restarted.getWorkerId()).isEqualTo(1);
+        stopWorker(restarted);
+
+        Files.createFile(
+                Files.createDirectories(directory.resolve("disk/segment-1")).resolve("cluster-other"));
+        assertThatThrownBy(() -> startWorker("disk", 1)).hasMessageContaining("segment-1 belongs to cluster other");
+    }
+
+    @Test
+    void restartedCoordinatorRefusesACopyOfAWorkerThatItHasNotHeardFrom() {
+        joinWorker("disk", 1);
+        servingDiskId = getDiskId(1);
+
+        try (RpcServer restarted = startCoordinator(new HeartbeatMembership(catalog))) {
+            assertThatThrownBy(() -> sendJoin(new NodeAddress(HOST, restarted.getPort()), "", servingDiskId))
+                    .hasMessageContaining("is a copy of that of worker 1");
+        }
+    }
+
+    @Test
+    void originalBecomesANewWorkerIfItsCopyTookTheIdInItsAbsence() throws IOException {
+        stopWorker(joinWorker("original", 1));
+        Files.copy(
+                directory.resolve("original/identity"),
+                Files.createDirectory(directory.resolve("copy")).resolve("identity"));
+
+        assertThat(joinWorker("copy", 2).getWorkerId()).isEqualTo(1);
+        assertThat(joinWorker("original", 1).getWorkerId()).isEqualTo(2);
+
+        assertThat(membership.getLiveWorkers()).containsExactly(1, 2);
+        assertThat(getDiskId(1)).isNotEqualTo(getDiskId(2));
+    }
+
+    @Test
     void foreignClonedAndRemovedDisksAreRefused() {
         joinWorker("disk", 1);
         assertThatThrownBy(() -> sendJoin("other-cluster", "any"))
                 .hasMessageContaining("belongs to cluster other-cluster");
         assertThatThrownBy(() -> sendJoin("", getDiskId(1))).hasMessageContaining("is a copy of that of worker 1");
-        catalog.execute(CatalogCommands.setWorkerState(1, WorkerState.REMOVED));
+        joinWorker("other", 2);
+        decommissionWorker(1);
+        catalog.execute(CatalogCommands.removeWorker(1));
         assertThatThrownBy(() -> sendJoin("", getDiskId(1))).hasMessageContaining("worker 1 was decommissioned");
-        assertThat(membership.getWorkers()).isEmpty();
+        assertThat(membership.getWorkers()).map(WorkerStatus::id).containsExactly(2);
     }
 
     @Test
     void decommissioningKeepsEnoughWorkers() {
         joinWorker("first", 1);
         joinWorker("second", 2);
-        membership.decommissionWorker(1);
+        decommissionWorker(1);
         assertThat(membership.getWorkers()).map(WorkerStatus::draining).containsExactly(true, false);
-        assertThatThrownBy(() -> membership.decommissionWorker(2)).hasMessageContaining("0 workers would remain");
-        assertThatThrownBy(() -> membership.decommissionWorker(3)).hasMessage("worker 3 does not exist");
+        assertThatThrownBy(() -> decommissionWorker(2)).hasMessageContaining("0 workers would remain");
+        assertThatThrownBy(() -> decommissionWorker(3)).hasMessage("worker 3 does not exist");
     }
 
     @Test
@@ -155,8 +236,31 @@ class MembershipTest {
         return catalog.read().findWorker(workerId).orElseThrow().diskId();
     }
 
+    private RpcServer startCoordinator(HeartbeatMembership heartbeats) {
+        WorkerDirectory workers = new WorkerDirectory(
+                _ -> channels.getChannel(new NodeAddress(HOST, blockServer.getPort())),
+                SystemClock.INSTANCE,
+                new Random(1),
+                Thread::startVirtualThread);
+        return RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, heartbeats, workers)));
+    }
+
+    private Path createSegmentWithBlock(String diskName) throws IOException {
+        Path segment = directory.resolve(diskName).resolve("segment-0");
+        Files.createFile(Files.createDirectories(segment.resolve("blocks")).resolve(new BlockId(1, 0) + ".block"));
+        return segment;
+    }
+
+    private void decommissionWorker(int workerId) {
+        catalog.execute(CatalogCommands.decommissionWorker(User.FIRST_ADMINISTRATOR, workerId));
+    }
+
     private void sendJoin(String clusterId, String diskId) {
-        MembershipServiceGrpc.newBlockingStub(channels.getChannel(coordinator))
+        sendJoin(coordinator, clusterId, diskId);
+    }
+
+    private void sendJoin(NodeAddress target, String clusterId, String diskId) {
+        MembershipServiceGrpc.newBlockingStub(channels.getChannel(target))
                 .joinCluster(JoinClusterRequest.newBuilder()
                         .setClusterId(clusterId)
                         .setDiskId(diskId)

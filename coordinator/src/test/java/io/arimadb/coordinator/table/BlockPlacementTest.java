@@ -77,10 +77,5 @@ class BlockPlacementTest {
         public Optional<WorkerStatus> getStatus(int workerId) {
             return Optional.of(workers.get(workerId - 1));
         }
-
-        @Override
-        public void decommissionWorker(int workerId) {
-            throw new UnsupportedOperationException();
-        }
     }
 }

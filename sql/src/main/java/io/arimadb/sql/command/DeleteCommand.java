@@ -12,7 +12,7 @@ import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.ComparisonOperator;
 import io.arimadb.sql.type.KeySet;
 import io.arimadb.sql.type.PgType;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 
@@ -43,12 +43,8 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
     }
 
     private long deleteRows(Statement.Delete delete, ExpressionEvaluator.Values values) {
-        long rowCount = 0;
-        for (KeyRange range :
-                findKeys(delete.condition(), resolveKeyType(delete), values).getRanges()) {
-            rowCount += context.getTransaction().deleteRange(delete.tableName(), range);
-        }
-        return rowCount;
+        KeySet keys = findKeys(delete.condition(), resolveKeyType(delete), values);
+        return context.getTransaction().deleteRanges(delete.tableName(), new KeyRangeSet(keys.getRanges()));
     }
 
     private KeySet findKeys(Condition condition, PgType keyType, ExpressionEvaluator.Values values) {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.function;
 
 import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
@@ -23,9 +24,8 @@ final class ClusterFunctions {
         int workerId = call.getArgument("worker_id", Integer.class);
         coordinator
                 .getCatalog()
-                .read()
-                .checkAdministrator(call.scope().getContext().getUser(), "decommission a worker");
-        coordinator.getMembership().decommissionWorker(workerId);
+                .execute(CatalogCommands.decommissionWorker(
+                        call.scope().getContext().getUser(), workerId));
         return List.of(workerId);
     }
 }

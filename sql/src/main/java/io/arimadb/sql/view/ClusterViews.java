@@ -72,7 +72,8 @@ final class ClusterViews {
                     .withColumn("stored_bytes", PgType.INT8, TableReplication::byteCount)
                     .withColumn(
                             "under_replicated_block_count", PgType.INT4, TableReplication::underReplicatedBlockCount)
-                    .withColumn("unavailable_block_count", PgType.INT4, TableReplication::unavailableBlockCount),
+                    .withColumn("unavailable_block_count", PgType.INT4, TableReplication::unavailableBlockCount)
+                    .withColumn("uncommitted_block_count", PgType.INT4, TableReplication::uncommittedBlockCount),
             scope -> scope.getCoordinator().getMaintenance().getReplicationHealth().stream());
 
     private static final View<CoordinatorRow> COORDINATORS = new View<>(

@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -54,6 +55,40 @@ class MaintenanceProcessTest {
 
             assertThat(queryLong(statement, "SELECT sum(value) FROM load"))
                     .isEqualTo(INSERT_COUNT * (INSERT_COUNT + 1) / 2);
+        }
+    }
+
+    /** The second table's blocks become garbage long before the statement reaches its scan. */
+    @Test
+    void slowStatementKeepsTheBlocksOfAllItsTables() throws Exception {
+        ProcessCluster cluster = ProcessCluster.getShared();
+        try (Connection reader = cluster.connect();
+                Connection writer = cluster.connect();
+                Statement query = reader.createStatement();
+                Statement statement = writer.createStatement()) {
+            statement.execute("SELECT * FROM arima_generate('pinned_large', 3000000)");
+            statement.execute("CREATE TABLE pinned_recent (ts bigint, value double precision)");
+            statement.execute("INSERT INTO pinned_recent VALUES (-1, 0)");
+            reader.setAutoCommit(false);
+            query.setFetchSize(50_000);
+            try (ResultSet rows =
+                    query.executeQuery("SELECT ts FROM pinned_large UNION ALL SELECT ts FROM pinned_recent")) {
+                statement.execute("TRUNCATE pinned_recent");
+                List<Path> earlierFiles = listBlockFiles(cluster.getWorkers().getFirst());
+                statement.execute("CREATE TABLE unpinned (ts bigint)");
+                statement.execute("INSERT INTO unpinned VALUES (1)");
+                List<Path> unpinnedFiles =
+                        new ArrayList<>(listBlockFiles(cluster.getWorkers().getFirst()));
+                unpinnedFiles.removeAll(earlierFiles);
+                statement.execute("DROP TABLE unpinned");
+                waitUntil(() -> !listBlockFiles(cluster.getWorkers().getFirst()).containsAll(unpinnedFiles));
+
+                long rowCount = 0;
+                while (rows.next()) {
+                    rowCount++;
+                }
+                assertThat(rowCount).isEqualTo(3_000_001);
+            }
         }
     }
 

@@ -1,9 +1,11 @@
 package io.arimadb.worker.block;
 
+import static io.arimadb.rpc.MessageFile.createDirectories;
+import static io.arimadb.rpc.MessageFile.syncPath;
+
 import io.arimadb.storage.BlockId;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +13,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -114,20 +115,5 @@ final class BlockDirectory {
 
     void deleteQuarantinedFile(BlockId id) throws IOException {
         Files.deleteIfExists(path.resolve(id + QUARANTINE_SUFFIX));
-    }
-
-    private static synchronized void createDirectories(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            Path parent = Objects.requireNonNull(directory.getParent());
-            createDirectories(parent);
-            Files.createDirectories(directory);
-            syncPath(parent);
-        }
-    }
-
-    private static void syncPath(Path fileOrDirectory) throws IOException {
-        try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
-            channel.force(true);
-        }
     }
 }

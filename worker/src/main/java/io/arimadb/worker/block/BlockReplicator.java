@@ -10,6 +10,7 @@ import io.arimadb.storage.block.Block;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Adds and removes this worker's replicas, fencing deletions by the copy token that blocks.proto describes. */
 final class BlockReplicator {
@@ -17,11 +18,11 @@ final class BlockReplicator {
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
     private final BlockStore store;
-    private final String diskId;
+    private final Supplier<String> diskId;
     private final WorkerDirectory workers;
     private long copyToken = new SecureRandom().nextLong();
 
-    BlockReplicator(BlockStore store, String diskId, WorkerDirectory workers) {
+    BlockReplicator(BlockStore store, Supplier<String> diskId, WorkerDirectory workers) {
         this.diskId = diskId;
         this.store = store;
         this.workers = workers;
@@ -52,7 +53,7 @@ final class BlockReplicator {
 
     synchronized BlockIdList listBlocks() {
         return BlockIdList.newBuilder()
-                .setDiskId(diskId)
+                .setDiskId(diskId.get())
                 .setCopyToken(copyToken)
                 .addAllIds(store.listBlocks().stream()
                         .map(BlockMessages::toMessage)
@@ -63,7 +64,7 @@ final class BlockReplicator {
     void deleteBlocks(BlockIdList request) {
         for (BlockIdMessage id : request.getIdsList()) {
             synchronized (this) {
-                if (!request.getDiskId().equals(diskId)
+                if (!request.getDiskId().equals(diskId.get())
                         || (request.hasCopyToken() && request.getCopyToken() != copyToken)) {
                     return;
                 }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** The gRPC handlers of blocks.proto. */
 public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
@@ -44,7 +45,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
 
-    public BlockService(BlockStore store, String diskId, WorkerDirectory workers, FairExecutor executor) {
+    public BlockService(BlockStore store, Supplier<String> diskId, WorkerDirectory workers, FairExecutor executor) {
         this.store = store;
         this.executor = executor;
         BlockWriter writer = new BlockWriter(workers);

@@ -1,6 +1,5 @@
 package io.arimadb.worker.membership;
 
-import com.google.common.io.MoreFiles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.MessageFile;
@@ -12,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The file that ties a data directory to one cluster and one worker. A directory without it counts as a new disk,
- * and so does one whose file is corrupt; the blocks in it remain usable as sources for repair.
+ * and so does one whose file is corrupt. Its blocks remain usable as sources for repair, in the cluster that
+ * {@link ClusterMarkers} name.
  */
 public final class IdentityFile {
     static final String FILE_NAME = "identity";
@@ -26,14 +27,25 @@ public final class IdentityFile {
     private static final MessageFile<WorkerIdentity> FORMAT = new MessageFile<>(0x41525749, WorkerIdentity.parser());
 
     private final Path file;
+    private final ClusterMarkers markers;
     private volatile WorkerIdentity identity;
 
     IdentityFile(Path dataDirectory) {
         file = dataDirectory.resolve(FILE_NAME);
-        identity = readIdentity(file)
-                .orElseGet(() -> writeIdentity(WorkerIdentity.newBuilder()
-                        .setDiskId(UUID.randomUUID().toString())
-                        .build()));
+        markers = new ClusterMarkers(dataDirectory);
+        Optional<WorkerIdentity> stored = readIdentity(file);
+        try {
+            String clusterId = markers.resolveClusterId(
+                    stored.map(WorkerIdentity::getClusterId).orElse(""));
+            identity = stored.map(WorkerIdentity::toBuilder)
+                    .orElseGet(() -> WorkerIdentity.newBuilder()
+                            .setDiskId(UUID.randomUUID().toString()))
+                    .setClusterId(clusterId)
+                    .build();
+        } catch (IOException e) {
+            throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read " + dataDirectory + ": " + e, e);
+        }
+        writeIdentity(identity, stored.orElse(null));
     }
 
     /** Returns the id that the worker of {@code dataDirectory} last registered with. The worker need not be running. */
@@ -51,10 +63,10 @@ public final class IdentityFile {
         WorkerIdentity registered = identity.toBuilder()
                 .setClusterId(registration.getClusterId())
                 .setWorkerId(registration.getWorkerId())
+                .setDiskId(registration.getDiskId())
                 .build();
-        if (!registered.equals(identity)) {
-            identity = writeIdentity(registered);
-        }
+        writeIdentity(registered, identity);
+        identity = registered;
     }
 
     private static Optional<WorkerIdentity> readIdentity(Path file) {
@@ -68,13 +80,16 @@ public final class IdentityFile {
         }
     }
 
-    private WorkerIdentity writeIdentity(WorkerIdentity newIdentity) {
-        Path temporaryFile = file.resolveSibling(FILE_NAME + ".tmp");
+    /** Writes the markers first, so that no worker takes a block before they are durable. */
+    private void writeIdentity(WorkerIdentity newIdentity, @Nullable WorkerIdentity stored) {
         try {
-            MoreFiles.createParentDirectories(file);
-            FORMAT.writeMessage(temporaryFile, newIdentity);
-            MessageFile.publishFile(temporaryFile, file);
-            return newIdentity;
+            MessageFile.createDirectories(markers.dataDirectory());
+            if (!newIdentity.getClusterId().isEmpty()) {
+                markers.writeMarkers(newIdentity.getClusterId());
+            }
+            if (!newIdentity.equals(stored)) {
+                FORMAT.replaceFile(file, newIdentity);
+            }
         } catch (IOException e) {
             throw new ArimadbException(ErrorCode.IO_ERROR, "cannot write " + file + ": " + e, e);
         }

@@ -38,7 +38,7 @@ final class BlockServers implements AutoCloseable {
     BlockStore startWorker(Path segmentDirectory, long diskBudgetBytes) {
         BlockStore store = new BlockStore(List.of(segmentDirectory), diskBudgetBytes);
         stores.add(store);
-        startServer(new BlockService(store, segmentDirectory.toString(), workers, executor));
+        startServer(new BlockService(store, segmentDirectory::toString, workers, executor));
         return store;
     }
 

@@ -1,0 +1,85 @@
+package io.arimadb.coordinator.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.WorkerEntry;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.rpc.proto.JoinClusterRequest;
+import io.arimadb.rpc.proto.JoinClusterResponse;
+import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.UUID;
+
+/**
+ * Decides which worker a data directory is. A directory that has moved cannot be told from a copy whose original is
+ * unreachable, so a move also replaces the directory's disk id. An original that returns is then an unknown disk: it
+ * becomes a new worker, and repair finds its blocks. See journal/worker-identity.md.
+ */
+record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory directory) {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+    JoinClusterResponse registerWorker(JoinClusterRequest request) {
+        CatalogState state = catalog.read();
+        checkClusterId(state, request);
+        NodeAddress address = NodeAddress.parse(request.getAddress());
+        // Derived rather than random, so that a repeated request finds the registration that it has made.
+        String newDiskId = UUID.nameUUIDFromBytes((request.getDiskId() + '@' + address).getBytes(UTF_8))
+                .toString();
+        JoinClusterResponse.Builder response = JoinClusterResponse.newBuilder().setClusterId(state.getClusterId());
+        WorkerEntry known = state.findWorkerByDiskId(request.getDiskId())
+                .or(() -> state.findWorkerByDiskId(newDiskId))
+                .orElse(null);
+        if (known != null) {
+            known.checkNotRemoved();
+            if (known.address().equals(address)) {
+                return response.setWorkerId(known.id())
+                        .setDiskId(known.diskId())
+                        .build();
+            }
+            if (membership.isLive(known.id()) || isServing(known)) {
+                throw createRefusal("the data directory is a copy of that of worker %d, which is running at %s"
+                        .formatted(known.id(), known.address()));
+            }
+        }
+        long workerId = catalog.execute(CatalogCommands.replaceDiskId(address, request.getDiskId(), newDiskId));
+        return response.setWorkerId(Math.toIntExact(workerId))
+                .setDiskId(newDiskId)
+                .build();
+    }
+
+    /** Missing heartbeats prove nothing: this coordinator may just have started or resumed. */
+    private boolean isServing(WorkerEntry worker) {
+        try {
+            return BlockServiceGrpc.newBlockingStub(directory.getChannel(worker.id()))
+                    .withDeadlineAfter(PROBE_TIMEOUT)
+                    .listBlocks(ListBlocksRequest.getDefaultInstance())
+                    .getDiskId()
+                    .equals(worker.diskId());
+        } catch (StatusRuntimeException _) {
+            return false;
+        }
+    }
+
+    /** Garbage collection would delete the blocks of another cluster's disk, or mistake them for its own. */
+    private static void checkClusterId(CatalogState state, JoinClusterRequest request) {
+        if (state.getClusterId().isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "the cluster has not been created yet");
+        }
+        if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(state.getClusterId())) {
+            throw createRefusal("the data directory belongs to cluster %s, but the coordinators to cluster %s"
+                    .formatted(request.getClusterId(), state.getClusterId()));
+        }
+    }
+
+    private static ArimadbException createRefusal(String message) {
+        return new ArimadbException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    }
+}

@@ -1,0 +1,141 @@
+package io.arimadb.coordinator.maintenance;
+
+import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockEncoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Workers are lost for good, while a transaction is open or after its commit. */
+class LostReplicaTest extends MaintenanceTestBase {
+    @Test
+    void openTransactionOutlivesAllWorkersThatItWroteTo() throws IOException {
+        startCluster(2, 2);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 1, 2);
+            cluster.addWorker();
+            cluster.addWorker();
+            for (int workerId = 1; workerId <= 2; workerId++) {
+                cluster.stopWorker(workerId);
+                assertThat(getHealth())
+                        .extracting(
+                                TableReplication::underReplicatedBlockCount, TableReplication::uncommittedBlockCount)
+                        .containsExactly(tuple(1, 1));
+                runRoundsUntil(() -> getHealth().getFirst().underReplicatedBlockCount() == 0);
+            }
+            transaction.commit();
+        }
+
+        runRoundsUntil(() ->
+                Set.copyOf(getReplicas(getTable().blocksById().firstKey())).equals(Set.of(3, 4)));
+        assertThat(getHealth().getFirst().uncommittedBlockCount()).isZero();
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
+    void blockOfAnUnfinishedCopyToANewTableIsRepaired() throws IOException {
+        startCluster(2, 2);
+        ColumnVector keys = new ColumnVector(ColumnType.BIGINT);
+        LongStream.range(0, BlockEncoder.MAX_ROW_COUNT).forEach(keys::appendLong);
+        try (Transaction transaction = cluster.begin()) {
+            transaction.createTable("new", getTable().schema());
+            transaction.append("new", new RowBatch(List.of(keys), keys.size()));
+            InProcessCluster.waitUntil(() -> getHealth().size() == 2);
+            assertThat(getHealth().getLast().tableName()).isEqualTo("new");
+
+            replaceDisk(1);
+            runRoundsUntil(() -> cluster.listBlocks(1).size() == 1);
+        }
+        runRoundsUntil(
+                () -> cluster.listBlocks(1).isEmpty() && cluster.listBlocks(2).isEmpty());
+        assertThat(getHealth()).hasSize(1);
+    }
+
+    @Test
+    void commitReplacesAStoppedReplicaWithoutWaitingForRepair() throws IOException {
+        startCluster(2, 2);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 1, 2);
+            cluster.addWorker();
+            cluster.stopWorker(1);
+            transaction.commit();
+        }
+        cluster.stopWorker(2);
+
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
+    void commitFailsWithoutALiveReplica() throws IOException {
+        startCluster(1, 1);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 1, 2);
+            cluster.addWorker();
+            cluster.stopWorker(1);
+            assertRefused(ErrorCode.UNAVAILABLE, "have lost a replica", transaction::commit);
+        }
+
+        assertKeys(List.of());
+    }
+
+    @Test
+    void ownerDeletesTheRangeOfAnUnreachableBlock() throws IOException {
+        loseBlockOfKeys(1, 4);
+
+        assertRefused(ErrorCode.UNAVAILABLE, "ts between '1' and '4'", () -> assertKeys(List.of()));
+        assertDeletion(new KeyRange(0, 10), 5);
+
+        assertKeys(List.of(11L));
+    }
+
+    @Test
+    void partOfAnUnreachableBlockIsDeletedOnceItsWorkerIsDecommissioned() throws IOException {
+        BlockId lostId = loseBlockOfKeys(1, 4);
+        assertRefused(ErrorCode.UNAVAILABLE, "decommission them", () -> assertDeletion(new KeyRange(1, 2), 2));
+
+        decommissionWorker(1);
+        assertDeletion(new KeyRange(1, 2), 0);
+        assertDeletion(new KeyRange(3, 10), 1);
+
+        assertKeys(List.of(11L));
+        runRoundsUntil(
+                () -> !compactor.runRound() && cluster.membership.getStatus(1).isEmpty());
+        assertThat(getTable().blocksById()).doesNotContainKey(lostId);
+    }
+
+    @Test
+    void partOfABlockIsDeletedAfterItsDiskWasReplaced() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 4);
+        replaceDisk(1);
+
+        assertDeletion(new KeyRange(1, 2), 0);
+    }
+
+    /** Also inserts the keys 10 and 11, which stay readable. */
+    private BlockId loseBlockOfKeys(long firstKey, long lastKey) throws IOException {
+        startCluster(1, 1);
+        BlockId lostId = insertKeys(firstKey, lastKey);
+        cluster.addWorker();
+        cluster.stopWorker(1);
+        insertKeys(10, 11);
+        return lostId;
+    }
+
+    private void assertDeletion(KeyRange range, long expectedRowCount) {
+        commit(transaction -> assertThat(transaction.deleteRange(TABLE, range)).isEqualTo(expectedRowCount));
+    }
+}
