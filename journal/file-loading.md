@@ -31,6 +31,43 @@ Types are not left to a sniffer, because one bad cell must be an error and must 
 reason the first integer column is not always the time: beside dates saved as spreadsheet serial numbers, that column is
 the readings.
 
+## Checking the time column
+
+**Problem.** The first date or integer column became the time even if it was constant, or if 48 periods shared each date.
+The load succeeded, and the fit then advised averaging the duplicates, which gave daily means or the mean of all zones.
+
+| Option | Result |
+|---|---|
+| Look for repeats in the first 1,000 rows | Misses a file sorted by zone and then by time, and zones in separate files |
+| Count duplicates with a query after the COPY | Not tried: it groups the whole table, and cannot name a file's columns that the table lacks |
+| Keep the rows of the 32 times with the lowest hashes | Chosen. All parts and files pick the same times, for one multiplication and comparison per row |
+
+The sample misses a second series that covers less than about a tenth of the times; the fit still reports duplicates. A
+partial time is refused, since no fit of such a table is right. Several series get only a notice, since that table is
+valid for queries. A date and an hour number are not combined unasked, because the zone decides what the hours mean.
+
+Advice is tested by parsing the options out of each message and loading with them. That found a wrong guess: the hour `02X`
+looked like a number with a unit, and the message advised `--unit Hour=X`.
+
+## Clock changes
+
+**Problem.** Both readings of the repeated autumn hour got the same instant. Their order tells them apart, but parts of a
+file are parsed in parallel, and whether a day's hours count elapsed time or follow the clock shows only at its end.
+
+A sequential scan before the load would read every zoned file twice on one core. Instead, a parser sets aside the rows at a
+clock change, and they are encoded when their file ends. That is a few hours of rows per year, or two days with period
+numbers. A first version knew only interval starts for a year whose repeated hour was absent; files of interval ends have
+such years, so evidence from one clock change now applies to the others in the file.
+
+Zone abbreviations come from the JDK's names and not from PostgreSQL's table, which would silently read China's `CST` as
+Chicago's.
+
+## Workbooks
+
+fastexcel-reader streams a worksheet, and with its dependencies is 3.3 MB. Apache POI would also read `.xls`, and was not
+tried, as it is several times larger. DuckDB's Excel extension is downloaded on first use, which a closed network forbids.
+The reader leaves it to the caller to tell dates from numbers by the cell's format.
+
 ## Speed
 
 | | Seconds | Rows/s |

@@ -75,7 +75,7 @@ final class FormatDetector {
         if (file.options().decimalSeparator != null) {
             return file.options().decimalSeparator;
         }
-        DecimalSeparator conventional = file.input().getConventionalSeparator();
+        DecimalSeparator conventional = file.input().findConventionalSeparator().orElse(DecimalSeparator.POINT);
         DecimalSeparator opposite = conventional.getOpposite();
         int conventionalCount = 0;
         int oppositeCount = 0;
@@ -102,7 +102,9 @@ final class FormatDetector {
                 file.readSampleValues(column).stream().filter(assumed::accepts).toList();
         Optional<String> decimal = findValueWith(values, assumed);
         Optional<String> ambiguous = findValueWith(values, assumed.getOpposite())
-                .or(() -> decimal.filter(_ -> values.stream().anyMatch(HUNDREDS.asMatchPredicate())));
+                .or(() -> decimal.filter(
+                        _ -> file.input().findConventionalSeparator().isEmpty()
+                                || values.stream().anyMatch(HUNDREDS.asMatchPredicate())));
         if (ambiguous.isPresent()) {
             throw file.createValueError(
                     column,

@@ -4,7 +4,6 @@ import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
@@ -226,11 +225,13 @@ final class RowEncoder {
             advice.add("if the column numbers the periods of each date, pass " + periodAdvice.get());
         } else if (unit.isPresent()) {
             advice.add("to remove the unit, pass " + formatOption("--unit", name + "=" + unit.get()));
-        } else if (CharMatcher.inRange('1', '9').matchesNoneOf(cell) || cell.startsWith("#")) {
+        } else if (cell.chars().noneMatch(Character::isDigit) || cell.startsWith("#")) {
             advice.add("if this marks a missing value, pass " + formatOption("--null", cell));
         }
-        if (file.isNewTable() && !DecimalSeparator.isNumber(cell)) {
-            advice.add("to store the column as text, pass " + formatOption("--column-type", name + "=text"));
+        if (field.type.isNumeric() && cell.matches("\\(\\d.*\\)|\\d.*-")) {
+            advice.add("write a negative number with a leading minus sign");
+        } else if (file.isNewTable() && !DecimalSeparator.isNumber(cell)) {
+            advice.add("if the column holds text, pass " + formatOption("--column-type", name + "=text"));
         }
         return advice.isEmpty() ? "" : "; " + String.join("; ", advice);
     }

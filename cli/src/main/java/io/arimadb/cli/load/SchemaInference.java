@@ -97,17 +97,15 @@ final class SchemaInference {
         if (!isMajority(values, DecimalSeparator::isNumber)) {
             return ColumnType.TIMESTAMP;
         }
-        String serialOptions = formatOption("--time-column", name) + " --serial-dates";
         if (isSerial(column) && (hasCalendarName(column) || !isInteger(column))) {
             throw file.createValueError(
                     column,
                     values.getFirst(),
-                    "the time column may hold a spreadsheet's serial numbers or integers; pass %s or %s"
-                            .formatted(serialOptions, integerOption));
+                    "the time column may hold a spreadsheet's serial numbers or integers; pass --serial-dates or %s"
+                            .formatted(integerOption));
         }
         if (isSerial(column)) {
-            file.printNotice(
-                    column, "storing integer times; for a spreadsheet's serial numbers, pass " + serialOptions);
+            file.printNotice(column, "storing integer times; for a spreadsheet's serial numbers, pass --serial-dates");
         } else if (hasCalendarName(column)) {
             file.printNotice(
                     column, "storing integer times, as they are not dates in a known format; see --column-type");

@@ -33,6 +33,7 @@ class TimeLayoutTest {
     @CsvSource(delimiter = '|', textBlock = """
             Date,Hour                   | %1$tF,%4$d                   | 60
             Date,Hour                   | %1$tF,%3$d                   | 60
+            Date,Hour                   | %1$tF,%4$d.0E+00             | 60
             Date,HE                     | %1$tF,HE%4$02d               | 60
             Datum,Nr                    | %1$td.%1$tm.%1$tY,%4$d       | 15
             Day,Settlement Period       | %1$tF 00:00:00,%4$d          | 30

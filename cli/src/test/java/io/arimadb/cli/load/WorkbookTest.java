@@ -79,6 +79,24 @@ class WorkbookTest {
     }
 
     @Test
+    void findsTableBesideNotesAndEmptyColumns() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            writeRow(workbook.newWorksheet("Read me"), 0, "Exported", "2024-02-01");
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 1, "", "time", "v");
+            writeRow(sheet, 2, "", "2024-01-31", "12.5");
+        });
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-01-31|12.5");
+    }
+
+    @Test
+    void refusesAmbiguousNumberInTextCell() throws Exception {
+        Path file = writeWorkbook(workbook -> writeRow(workbook.newWorksheet("Load"), 0, "2024-01-31", "3.899"));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("decimals or thousands");
+        assertThat(loadIntoNewTable(file, "--decimal-separator=comma").rows()).containsExactly("2024-01-31|3899");
+    }
+
+    @Test
     void refusesFormulaWithoutResult() throws Exception {
         Path file = writeWorkbook(workbook -> {
             Worksheet sheet = workbook.newWorksheet("Load");

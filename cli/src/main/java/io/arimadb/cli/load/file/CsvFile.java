@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 
@@ -63,8 +64,8 @@ final class CsvFile implements InputFile {
     }
 
     @Override
-    public DecimalSeparator getConventionalSeparator() {
-        return delimiter == ';' ? DecimalSeparator.COMMA : DecimalSeparator.POINT;
+    public Optional<DecimalSeparator> findConventionalSeparator() {
+        return Optional.of(delimiter == ';' ? DecimalSeparator.COMMA : DecimalSeparator.POINT);
     }
 
     @Override

@@ -31,7 +31,10 @@ public final class FileOptions {
             description = "The first line with data (default: the line after the header).")
     int dataLine = 1;
 
-    @Option(names = "--sheet", paramLabel = "NAME", description = "The worksheet to load (default: the only one).")
+    @Option(
+            names = "--sheet",
+            paramLabel = "NAME",
+            description = "The worksheet to load (default: the only one with a table).")
     @Nullable
     String sheet;
 }

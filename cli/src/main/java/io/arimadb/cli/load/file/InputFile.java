@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** A file to load. It can be read more than once. */
@@ -47,8 +48,8 @@ public interface InputFile {
     /** Returns about the first {@link #SAMPLE_ROW_COUNT} data rows. */
     List<Row> getSample();
 
-    /** Returns the decimal separator that files of this dialect normally use. */
-    DecimalSeparator getConventionalSeparator();
+    /** Returns the decimal separator that files of this dialect normally use, if there is one. */
+    Optional<DecimalSeparator> findConventionalSeparator();
 
     /** Names a row's location for an error message. */
     String describeLocation(Row row);

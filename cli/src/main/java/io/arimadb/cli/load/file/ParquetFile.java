@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -48,8 +49,8 @@ final class ParquetFile implements InputFile {
     }
 
     @Override
-    public DecimalSeparator getConventionalSeparator() {
-        return DecimalSeparator.POINT;
+    public Optional<DecimalSeparator> findConventionalSeparator() {
+        return Optional.of(DecimalSeparator.POINT);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.arimadb.cli.load.file;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -28,6 +30,7 @@ final class WorkbookFile implements InputFile {
     private final Path path;
     private final long byteCount;
     private final String sheetName;
+    private final int firstColumn;
     private final Header header;
     private final List<Row> sample;
 
@@ -52,7 +55,11 @@ final class WorkbookFile implements InputFile {
         byteCount = Files.size(path);
         sheetName = openWorkbook(workbook -> chooseSheet(workbook, options.sheet));
         List<Row> rows = openWorkbook(workbook -> readFirstRows(workbook, sheetName));
-        header = Header.find(path, rows, options);
+        firstColumn = rows.stream()
+                .mapToInt(row -> Iterables.indexOf(row.cells(), cell -> !cell.isEmpty()))
+                .min()
+                .orElseThrow();
+        header = Header.find(path, rows.stream().map(row -> alignRow(row, 0)).toList(), options);
         sample = getDataRows(rows);
     }
 
@@ -71,9 +78,10 @@ final class WorkbookFile implements InputFile {
         return sample;
     }
 
+    /** Numeric cells are never ambiguous, and numbers in text cells can follow any locale. */
     @Override
-    public DecimalSeparator getConventionalSeparator() {
-        return DecimalSeparator.POINT;
+    public Optional<DecimalSeparator> findConventionalSeparator() {
+        return Optional.empty();
     }
 
     @Override
@@ -96,36 +104,52 @@ final class WorkbookFile implements InputFile {
         });
     }
 
-    /** Pads the rows to the width of the table, since a worksheet omits empty cells. */
     private List<Row> getDataRows(List<Row> rows) {
         return rows.stream()
-                .filter(header::isDataRow)
-                .map(row -> new Row(
-                        row.number(),
-                        IntStream.range(
-                                        0,
-                                        Math.max(row.getWidth(), header.names().size()))
-                                .mapToObj(row::getCell)
-                                .toList()))
+                .map(row -> alignRow(row, header.names().size()))
+                .filter(row -> row.getWidth() > 0 && header.isDataRow(row))
                 .toList();
     }
 
+    /** Drops the columns left of the table, and restores the empty cells that a worksheet omits. */
+    private Row alignRow(Row row, int minWidth) {
+        return new Row(
+                row.number(),
+                IntStream.range(firstColumn, Math.max(row.getWidth(), firstColumn + minWidth))
+                        .mapToObj(row::getCell)
+                        .toList());
+    }
+
+    /** Beside a sheet with rows of several values, such as a time and a reading, the other sheets are notes. */
     private String chooseSheet(ReadableWorkbook workbook, @Nullable String requestedName) throws IOException {
         List<String> names = new ArrayList<>();
+        List<String> tableNames = new ArrayList<>();
         for (Sheet sheet : workbook.getSheets().toList()) {
-            boolean isCandidate = sheet.getVisibility() == SheetVisibility.VISIBLE
-                    || sheet.getName().equals(requestedName);
-            if (isCandidate && !readFirstRows(workbook, sheet.getName()).isEmpty()) {
+            List<Row> rows = sheet.getVisibility() == SheetVisibility.VISIBLE
+                            || sheet.getName().equals(requestedName)
+                    ? readFirstRows(workbook, sheet.getName())
+                    : List.of();
+            if (!rows.isEmpty()) {
                 names.add(sheet.getName());
+            }
+            if (rows.stream()
+                    .anyMatch(row -> IntStream.range(0, row.getWidth())
+                                    .filter(row::hasValue)
+                                    .count()
+                            >= 2)) {
+                tableNames.add(sheet.getName());
             }
         }
         if (names.isEmpty()) {
             throw new InvalidInputException("%s is empty", path);
         }
-        if (requestedName == null ? names.size() > 1 : !names.contains(requestedName)) {
+        List<String> candidates = requestedName != null
+                ? names.stream().filter(requestedName::equals).toList()
+                : tableNames.isEmpty() ? names : tableNames;
+        if (candidates.size() != 1) {
             throw new InvalidInputException("%s has data in the sheets %s; choose one with --sheet", path, names);
         }
-        return requestedName == null ? names.getFirst() : requestedName;
+        return candidates.getFirst();
     }
 
     private static List<Row> readFirstRows(ReadableWorkbook workbook, String name) throws IOException {
