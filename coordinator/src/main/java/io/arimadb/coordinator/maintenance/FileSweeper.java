@@ -81,6 +81,10 @@ final class FileSweeper {
         inventories.forEach(inventory -> requests.put(
                 inventory.worker().id(), requestFactory.apply(inventory).build()));
         requests.values().removeIf(request -> request.getIdsCount() == 0);
+        if (!requests.isEmpty()) {
+            // Throws if a worker's heartbeat has shown that the catalog was rolled back.
+            var _ = context.catalog().read();
+        }
         TaskGroup.mapConcurrently(requests.entrySet(), request -> {
             try {
                 context.createStub(request.getKey(), DELETE_TIMEOUT).deleteBlocks(request.getValue());

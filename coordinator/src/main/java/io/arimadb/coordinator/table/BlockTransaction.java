@@ -109,7 +109,11 @@ final class BlockTransaction implements Transaction {
     @Override
     public void generateTable(String tableName, SeriesSpecMessage series, LongConsumer progressListener) {
         createTable(tableName, TableGenerator.SCHEMA);
-        new TableGenerator(client, series, () -> reserveBlock(tableName))
+        new TableGenerator(
+                        client,
+                        series,
+                        () -> reserveBlock(tableName),
+                        block -> tables.getRegistrar().addBlock(tableName, block))
                 .generateBlocks(progressListener)
                 .forEach(block -> addBlock(tableName, block));
     }

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -52,14 +53,21 @@ final class TableGenerator implements Job {
     private final BlockClient client;
     private final SeriesSpecMessage series;
     private final Supplier<BlockTarget> targetSupplier;
+    private final Consumer<WrittenBlock> blockListener;
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentHashMap<>();
     private final int[] attemptCounts;
     private long longestCallNanos;
 
-    TableGenerator(BlockClient client, SeriesSpecMessage series, Supplier<BlockTarget> targetSupplier) {
+    /** {@code blockListener} is called, on any thread, with each block that will be in the result. */
+    TableGenerator(
+            BlockClient client,
+            SeriesSpecMessage series,
+            Supplier<BlockTarget> targetSupplier,
+            Consumer<WrittenBlock> blockListener) {
         this.client = client;
         this.series = series;
         this.targetSupplier = targetSupplier;
+        this.blockListener = blockListener;
         this.attemptCounts = new int[BlockMessages.toSeriesSpec(series).getBlockCount()];
     }
 
@@ -164,8 +172,11 @@ final class TableGenerator implements Job {
                             .setSeries(series)
                             .putAllTargets(targets)
                             .build())
-                    .forEachRemaining(
-                            block -> blocksByIndex.putIfAbsent(requireNonNull(indexesById.get(block.getId())), block));
+                    .forEachRemaining(block -> {
+                        if (blocksByIndex.putIfAbsent(requireNonNull(indexesById.get(block.getId())), block) == null) {
+                            blockListener.accept(block);
+                        }
+                    });
             return this;
         }
     }

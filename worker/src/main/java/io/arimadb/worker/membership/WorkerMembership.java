@@ -126,7 +126,7 @@ public final class WorkerMembership implements AutoCloseable {
             try {
                 action.run();
                 return;
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 ArimadbException failure = RpcCalls.toException(e);
                 if (failure.getCode() == ErrorCode.WORKER_DECOMMISSIONED) {
                     decommissioned = true;
