@@ -26,6 +26,21 @@ public record FittedModel(
         double[] lastValues,
         double[] lastResiduals) {
 
+    /** Returns this model with its residual variance and likelihood spread over {@code count} rows. */
+    public FittedModel withRowCount(long count) {
+        return new FittedModel(
+                order,
+                coefficients,
+                standardErrors,
+                count,
+                sumOfSquares,
+                atBoundary,
+                iterationCount,
+                passCount,
+                lastValues,
+                lastResiduals);
+    }
+
     public boolean hasMean() {
         return coefficients.length > order.getCoefficientCount();
     }

@@ -11,11 +11,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Doubles;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.readings.TestReadings;
+import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.summary.Differencing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +31,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs R's {@code stats} package on the same values. Skipped where Rscript is not installed. */
@@ -90,6 +96,72 @@ class RComparisonTest {
                 1e-8);
     }
 
+    /** R's filter starts from the stationary distribution, which 3,000 rows make irrelevant. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "(2,1,2)            | order = c(2, 1, 2)",
+                "(2,0,1)            | order = c(2, 0, 1)",
+                "(1,1,1)(1,1,1)[12] | order = c(1, 1, 1), seasonal = list(order = c(1, 1, 1), period = 12)"
+            })
+    void forecastsAndResidualsWithMissingReadingsMatch(String order, String arguments) throws Exception {
+        double[] values = TestSeries.simulateArma22(3000, 5);
+        for (int period : Differencing.of(Order.parse(order)).periods()) {
+            values = TestSeries.applyFactor(values, period, 1, period == 1 ? 0 : -0.5);
+        }
+        FittedModel model = fitChunked(values, order, FitOptions.DEFAULT, 1);
+        removeReadings(values);
+        List<double[]> expected = runR(values, """
+                fit <- arima(x, %s, fixed = c(%s), transform.pars = FALSE, method = "ML")
+                forecast <- predict(fit, n.ahead = 30)
+                print_row(forecast$pred)
+                print_row(forecast$se / sqrt(fit$sigma2))
+                print_row(tail(na.omit(as.numeric(residuals(fit))), 500))
+                """.formatted(arguments, Doubles.join(", ", model.coefficients())));
+        TimedSeries series = TestReadings.toTimedSeries(values, 4);
+        List<ForecastStep> steps = Forecaster.forecastFromEnd(model, series, 30, 0.95);
+        double[] residuals =
+                series.markGaps(12).runTask(GapResiduals.createTask(model, 3000), List.of()).chunkOutputs().stream()
+                        .flatMapToDouble(Arrays::stream)
+                        .filter(residual -> !Double.isNaN(residual))
+                        .toArray();
+
+        assertThat(extractColumn(steps, ForecastStep::forecast)).containsExactly(expected.get(0), within(1e-6));
+        assertThat(extractColumn(steps, step -> step.standardError() / Math.sqrt(model.getResidualVariance())))
+                .containsExactly(expected.get(1), within(1e-6));
+        assertThat(Arrays.copyOfRange(residuals, residuals.length - 500, residuals.length))
+                .containsExactly(expected.get(2), within(1e-6));
+    }
+
+    @Test
+    void correlogramWithMissingReadingsMatches() throws Exception {
+        double[] values = TestSeries.rescaleValues(TestSeries.simulateArma22(3000, 4), 1, 1e6);
+        removeReadings(values);
+        List<double[]> expected = runR(values, """
+                print_row(acf(x, 400, plot = FALSE, na.action = na.pass)$acf[-1])
+                print_row(pacf(x, 400, plot = FALSE, na.action = na.pass)$acf)
+                print_row(acf(diff(diff(x), 7), 400, plot = FALSE, na.action = na.pass)$acf[-1])
+                """);
+        TimedSeries series = TestReadings.toTimedSeries(values, 50);
+        List<CorrelogramLag> lags = Correlogram.ofSeries(series, Order.of(0, 0, 0), 400);
+
+        assertThat(extractColumn(lags, CorrelogramLag::acf)).containsExactly(expected.get(0), within(1e-9));
+        assertThat(extractColumn(lags, CorrelogramLag::pacf)).containsExactly(expected.get(1), within(1e-8));
+        assertThat(extractColumn(
+                        Correlogram.ofSeries(series, Order.parse("(0,1,0)(0,1,0)[7]"), 400), CorrelogramLag::acf))
+                .containsExactly(expected.get(2), within(1e-9));
+    }
+
+    /** Removes every 20th reading, a long run, and a short run just before the last reading. */
+    private static void removeReadings(double[] values) {
+        for (int row = 3; row < values.length; row += 20) {
+            values[row] = Double.NaN;
+        }
+        Arrays.fill(values, values.length - 200, values.length - 60, Double.NaN);
+        Arrays.fill(values, values.length - 5, values.length - 1, Double.NaN);
+    }
+
     private void assertMatchesR(double[] values, String order, String arguments) throws Exception {
         FittedModel model = fitChunked(values, order, FitOptions.DEFAULT, 7);
         List<double[]> expected = runR(values, """
@@ -119,7 +191,9 @@ class RComparisonTest {
     private List<double[]> runR(double[] values, String script) throws IOException, InterruptedException {
         Files.write(
                 directory.resolve("values"),
-                Arrays.stream(values).mapToObj(Double::toString).toList());
+                Arrays.stream(values)
+                        .mapToObj(value -> Double.isNaN(value) ? "NA" : Double.toString(value))
+                        .toList());
         Files.writeString(directory.resolve("script.R"), """
                 x <- scan("values", quiet = TRUE)
                 print_row <- function(row) writeLines(paste(sprintf("%.17g", row), collapse = ","))

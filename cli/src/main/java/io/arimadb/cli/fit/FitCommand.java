@@ -3,12 +3,11 @@ package io.arimadb.cli.fit;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.sql.function.SearchMessages;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,12 +43,15 @@ public final class FitCommand implements Callable<Integer> {
                                     client.connection().getMetaData().getUserName(), schema))
                     : Searches.runSearch(client, search.toSqlArguments(schema));
             System.out.println(json ? fits.toJson() : Searches.formatRanking(fits));
-            for (Map<String, @Nullable Object> fit : fits.rows()) {
-                if (fit.get("error") != null) {
-                    System.err.println("arimadb: " + fit.get("model") + " failed: " + fit.get("error"));
-                }
-            }
+            SearchMessages.describeSearch(fits.rows().stream()
+                            .map(fit -> new SearchMessages.Fit(
+                                    String.valueOf(fit.get("model")), (String) fit.get("error"), (String)
+                                            fit.get("warning")))
+                            .toList())
+                    .forEach(OptionMessages::printMessage);
             return fits.getColumn("status", String.class).contains("complete") ? 0 : 1;
+        } catch (SQLException e) {
+            throw OptionMessages.rewriteArguments(e);
         }
     }
 }

@@ -13,6 +13,8 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,13 +38,20 @@ public final class ForecastCommand implements Callable<Integer> {
                 names = "--table",
                 required = true,
                 paramLabel = "TABLE",
-                description = "Instead of --fit-id: the best model of this table's latest search.")
+                description = "Instead of --fit-id: the best model of your latest search on this table.")
         @Nullable
         String table;
     }
 
     @CommandLine.ArgGroup(multiplicity = "1")
     ModelSelection selection;
+
+    @Option(
+            names = "--value-column",
+            paramLabel = "COLUMN",
+            description = "With --table: considers only the searches on this column.")
+    @Nullable
+    String valueColumn;
 
     @Option(names = "--steps", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int stepCount = 48;
@@ -85,9 +94,14 @@ public final class ForecastCommand implements Callable<Integer> {
         }
         try (Client client = connectionOptions.connect()) {
             Map<String, @Nullable Object> fit = findFit(client);
-            ResultTable forecast = client.executeQuery("SELECT * FROM arima_forecast(%s, steps => %s, level => %s%s)"
-                    .formatted(
-                            fit.get("fit_id"), stepCount, level, fromNewestRows ? ", from_newest_rows => true" : ""));
+            System.err.printf(
+                    "Forecast of column \"%s\" of table \"%s\" by fit %s, ARIMA%s, of user \"%s\"%n",
+                    fit.get("value_column"),
+                    fit.get("source_table"),
+                    fit.get("fit_id"),
+                    fit.get("model"),
+                    fit.get("owner"));
+            ResultTable forecast = computeForecast(client, fit);
             System.out.println(json ? forecast.toJson() : forecast.toText());
             if (plotFile != null) {
                 String title = "%s: ARIMA%s".formatted(fit.get("source_table"), fit.get("model"));
@@ -99,23 +113,68 @@ public final class ForecastCommand implements Callable<Integer> {
                                 level)
                         .writePng(plotFile);
             }
+        } catch (SQLException e) {
+            throw OptionMessages.rewriteArguments(e);
         }
         return 0;
     }
 
+    private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
+        try (Statement statement = client.connection().createStatement()) {
+            ResultTable forecast = ResultTable.read(statement.executeQuery(
+                    "SELECT * FROM arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s)"
+                            .formatted(fit.get("fit_id"), stepCount, level, fromNewestRows)));
+            for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
+                OptionMessages.printMessage(String.valueOf(warning.getMessage()));
+            }
+            return forecast;
+        }
+    }
+
     private Map<String, @Nullable Object> findFit(Client client) throws SQLException {
         String table = selection.table;
-        String condition =
-                table == null ? "fit_id = " + selection.fitId : "rank = 1 AND source_table = " + quoteString(table);
+        if (table == null) {
+            if (valueColumn != null) {
+                throw new InvalidInputException("--value-column goes with --table, not with --fit-id");
+            }
+            return findLatestFit(client, "fit_id = " + selection.fitId)
+                    .orElseThrow(() -> new InvalidInputException("fit %d does not exist", selection.fitId));
+        }
+        String condition = "rank = 1 AND source_table = " + quoteString(table);
+        String series = "table \"%s\"".formatted(table);
+        if (valueColumn != null) {
+            String column = resolveColumnName(client, table, valueColumn);
+            condition += " AND value_column = " + quoteString(column);
+            series = "column \"%s\" of %s".formatted(column, series);
+        }
+        String user = client.connection().getMetaData().getUserName();
+        Optional<Map<String, @Nullable Object>> ownFit =
+                findLatestFit(client, condition + " AND owner = " + quoteString(user));
+        if (ownFit.isPresent()) {
+            return ownFit.get();
+        }
+        String alternative = findLatestFit(client, condition)
+                .map(fit -> ", or use the model of column \"%s\" by user \"%s\" with --fit-id %s"
+                        .formatted(fit.get("value_column"), fit.get("owner"), fit.get("fit_id")))
+                .orElse("");
+        throw new InvalidInputException(
+                "%s has no complete fit by user \"%s\"; run 'arimadb fit' first%s", series, user, alternative);
+    }
+
+    private static Optional<Map<String, @Nullable Object>> findLatestFit(Client client, String condition)
+            throws SQLException {
         return client
                 .executeQuery("SELECT * FROM arima_fits WHERE " + condition + " ORDER BY search_id DESC LIMIT 1")
                 .rows()
                 .stream()
-                .findFirst()
-                .orElseThrow(() -> table == null
-                        ? new InvalidInputException("fit %d does not exist", selection.fitId)
-                        : new InvalidInputException(
-                                "table \"%s\" has no complete fit; run 'arimadb fit' first", table));
+                .findFirst();
+    }
+
+    /** Accepts the forms that {@code arimadb fit} does, unless the model has outlived its table. */
+    private static String resolveColumnName(Client client, String table, String name) throws SQLException {
+        return client.findSchema(table)
+                .map(schema -> SearchOptions.findColumn(schema, table, name).name())
+                .orElse(name);
     }
 
     /** Returns the readings before the forecast; none if the model has outlived its table. */

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
@@ -52,8 +53,8 @@ final class SearchOptions {
 
     @Option(
             names = "--on-gap",
-            paramLabel = "error|ignore|interpolate",
-            description = "Default: error for a seasonal order, else ignore.")
+            paramLabel = "error|bridge|interpolate|ignore|consecutive",
+            description = "Default: error for a seasonal order, else bridge.")
     @Nullable
     OnGap onGap;
 
@@ -126,14 +127,11 @@ final class SearchOptions {
         }
         return new SearchRequest(
                 owner,
-                table,
-                getValueColumn(schema).name(),
+                new SeriesKey(
+                        table, getValueColumn(schema).name(), new KeyRange(firstKey, lastKey), onDuplicate, onGap),
                 orders,
                 null,
                 SearchRequest.DEFAULT_CHUNK_ROWS,
-                new KeyRange(firstKey, lastKey),
-                onDuplicate,
-                onGap,
                 FitOptions.DEFAULT.withIncludeMean(includeMean).withInitialValues(initialValues));
     }
 
@@ -141,9 +139,13 @@ final class SearchOptions {
         return ColumnTypes.toKey(ColumnTypes.toPgType(type).parseText(text, ZoneOffset.UTC));
     }
 
-    private Column getValueColumn(TableSchema schema) {
+    static Column findColumn(TableSchema schema, String table, String name) {
         List<String> names = schema.columns().stream().map(Column::name).toList();
-        Column column = schema.columns().get(ColumnNames.getIndex(names, valueColumn, "table " + table));
+        return schema.columns().get(ColumnNames.getIndex(names, name, "table " + table));
+    }
+
+    private Column getValueColumn(TableSchema schema) {
+        Column column = findColumn(schema, table, valueColumn);
         if (!column.type().isNumeric()) {
             throw new InvalidInputException(
                     "--value-column \"%s\" has type %s; expected a numeric type",

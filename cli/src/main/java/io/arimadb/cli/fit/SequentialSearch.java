@@ -6,13 +6,16 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.fit.FitResult;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitStatus;
+import io.arimadb.coordinator.fit.FittedRows;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.model.Estimator;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.sql.view.FitColumns;
@@ -44,19 +47,21 @@ final class SequentialSearch {
 
     private final SearchRequest request;
     private final ColumnType timeType;
+    private final SeriesColumns columns;
     private final Instant submittedAt = Instant.now();
-    private final Map<RowOptions, Readings.Series> seriesByOptions = new HashMap<>();
+    private final Map<SeriesKey, Readings.Series> seriesByKey = new HashMap<>();
 
-    private SequentialSearch(SearchRequest request, ColumnType timeType) {
+    private SequentialSearch(SearchRequest request, TableSchema schema) {
         this.request = request;
-        this.timeType = timeType;
+        timeType = schema.getTimeColumn().type();
+        columns = SeriesSchemas.describeColumns(
+                schema, schema.getColumnIndex(request.series().valueColumn()));
     }
 
     /** Returns rows of {@code arima_fits}. */
     static ResultTable run(Client client, TableSchema schema, SearchRequest request) throws SQLException, IOException {
         List<Order> orders = OrderList.parse(request.orders());
-        SequentialSearch search =
-                new SequentialSearch(request, schema.getTimeColumn().type());
+        SequentialSearch search = new SequentialSearch(request, schema);
         Readings readings = SeriesReader.readSortedReadings(client, schema, request);
         List<Outcome> outcomes =
                 orders.stream().map(order -> search.fitOrder(readings, order)).toList();
@@ -72,13 +77,13 @@ final class SequentialSearch {
 
     private Outcome fitOrder(Readings readings, Order order) {
         try {
-            Readings.Series series = seriesByOptions.computeIfAbsent(
-                    request.getRowOptions(order), options -> readings.toSeries(options, timeType::formatKey));
+            Readings.Series series = seriesByKey.computeIfAbsent(
+                    request.series().resolveFor(order), key -> readings.toSeries(key.toRowOptions(), columns));
             FittedModel model =
                     Estimator.fitSequential(MemorySegment.ofArray(series.values()), order, request.fitOptions());
             return new Outcome(
                     order,
-                    new FitResult(model, series.gapCount(), 1, 0, series.lastKey(), series.keyStep()),
+                    new FitResult(series.plan().adjustRowCount(model), FittedRows.of(series.plan()), null, 1, 0),
                     null,
                     Instant.now());
         } catch (ArimadbException e) {

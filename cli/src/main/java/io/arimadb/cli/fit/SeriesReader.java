@@ -31,12 +31,13 @@ final class SeriesReader {
     static Readings readSortedReadings(Client client, TableSchema schema, SearchRequest request)
             throws SQLException, IOException {
         KeyValueBuffer pairs = new KeyValueBuffer();
-        pairs.reserve(countRows(client, request.tableName()));
+        pairs.reserve(countRows(client, request.series().tableName()));
         Column time = schema.getTimeColumn();
-        Column value = schema.columns().get(schema.getColumnIndex(request.valueColumn()));
+        Column value =
+                schema.columns().get(schema.getColumnIndex(request.series().valueColumn()));
         String sql = "COPY %s (%s, %s) TO STDOUT (FORMAT binary)"
                 .formatted(
-                        quoteIdentifier(request.tableName()),
+                        quoteIdentifier(request.series().tableName()),
                         quoteIdentifier(time.name()),
                         quoteIdentifier(value.name()));
         try (DataInputStream input = new DataInputStream(

@@ -5,6 +5,8 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.table.LoggedTransactions;
@@ -16,8 +18,11 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.iteration.ResidualPlan;
-import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.BlockReservation;
@@ -26,9 +31,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** One analysis call on the leader. It reads the table's current version and changes nothing, so it can be repeated. */
 final class Analysis {
+    private static final Pattern ROW_OPTION = Pattern.compile("on_duplicate|on_gap");
+
     private final AnalysisRequest request;
     private final SearchRequest selection;
     private final Order order;
@@ -49,36 +57,63 @@ final class Analysis {
                 catalog,
                 CatalogCommands.beginTransaction(List.of(request.getSeries().getTableId())));
         try {
-            TableSnapshot table = catalog.getLocalState().getTable(selection.tableName());
+            TableSnapshot table =
+                    catalog.getLocalState().getTable(selection.series().tableName());
             if (table.id() != request.getSeries().getTableId()) {
                 throw new ArimadbException(
                         ErrorCode.SERIALIZATION_FAILURE,
                         "table \"%s\" was replaced during the call".formatted(table.name()));
             }
-            try (TableSeries series = openSeries(table, selection.keyRange().lastKey())) {
-                return switch (request.getKindCase()) {
-                    case FORECAST -> AnalysisResults.toResponse(computeForecast(table, series));
-                    case BACKTEST -> AnalysisResults.toResponse(runBacktest(table, series));
-                    case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
-                    case WRITE_RESIDUALS ->
-                        writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
-                    case KIND_NOT_SET ->
-                        throw new ArimadbException(
-                                ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
-                };
+            int chunkRows = Math.toIntExact(selection.chunkRows());
+            try (TableSeries series =
+                    openSeries(table, selection.series().keyRange().lastKey(), chunkRows)) {
+                // Each chunk starts its own filter, so a fixed layout makes the residuals independent of chunk_rows.
+                boolean usesResiduals = request.hasFit() && !request.hasForecast() && !request.hasBacktest();
+                if (!usesResiduals || !series.hasGaps()) {
+                    return analyzeSeries(table, series, blockReserver);
+                }
             }
+            try (TableSeries series =
+                    openSeries(table, selection.series().keyRange().lastKey(), SearchRequest.DEFAULT_CHUNK_ROWS)) {
+                return analyzeSeries(table, series, blockReserver);
+            }
+        } catch (ArimadbException e) {
+            if (request.hasFit() && ROW_OPTION.matcher(e.getMessage()).find()) {
+                throw new ArimadbException(
+                        e.getCode(),
+                        e.getMessage() + "; a model keeps the options of its fit, so give them to a new arima_fit",
+                        e);
+            }
+            throw e;
         } finally {
             LoggedTransactions.abortInBackground(catalog, transactionId);
         }
     }
 
+    private AnalysisResponse analyzeSeries(
+            TableSnapshot table, TableSeries series, Function<BlockReservation, BlockTarget> blockReserver) {
+        AnalysisResponse response = switch (request.getKindCase()) {
+            case FORECAST -> AnalysisResults.toResponse(computeForecast(table, series));
+            case BACKTEST -> AnalysisResults.toResponse(runBacktest(table, series));
+            case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
+            case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
+            case KIND_NOT_SET ->
+                throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
+        };
+        return response.toBuilder().setWarning(series.getPlan().warning()).build();
+    }
+
     private Forecast computeForecast(TableSnapshot table, TableSeries series) {
         List<ForecastStep> steps = Forecaster.forecastFromEnd(
-                getModel(),
+                getFit().getForecastModel(),
                 series,
                 request.getForecast().getStepCount(),
                 request.getForecast().getLevel());
-        return new Forecast(table.schema().getTimeColumn().type(), series.getLastKey(), series.getKeyStep(), steps);
+        return new Forecast(
+                table.schema().getTimeColumn().type(),
+                series.getPlan().statistics().last().key(),
+                series.getPlan().grid(),
+                steps);
     }
 
     private BacktestResult runBacktest(TableSnapshot table, TableSeries series) {
@@ -89,16 +124,17 @@ final class Analysis {
                 options.getHorizon().getLevel(),
                 options.getNaivePeriod());
         // The fitted range is counted again, since later writes may have changed it.
-        try (TableSeries fittedRows = openSeries(table, request.getFit().getLastKey())) {
-            return backtest.run(getModel(), series, fittedRows.getRowCount());
+        try (TableSeries fittedRows =
+                openSeries(table, request.getFit().getLastKey(), Math.toIntExact(selection.chunkRows()))) {
+            return backtest.run(getFit().getForecastModel(), series, fittedRows.getRowCount());
         }
     }
 
     private List<CorrelogramLag> computeCorrelogram(TableSeries series) {
         int maxLag = request.getCorrelogramMaxLag();
         return request.hasFit()
-                ? Correlogram.ofResiduals(getModel(), series, maxLag)
-                : Correlogram.ofSeries(series, order, maxLag);
+                ? Correlogram.ofResiduals(getFit().model(), (TimedSeries) series, maxLag)
+                : Correlogram.ofSeries((TimedSeries) series, order, maxLag);
     }
 
     private AnalysisResponse writeResiduals(TableSeries series, Supplier<BlockTarget> targetSupplier) {
@@ -108,19 +144,37 @@ final class Analysis {
                     "too few rows: the fit's range now has %d, and order %s needs more than %d"
                             .formatted(series.getRowCount(), order, order.getConditioningRowCount()));
         }
-        ResidualPlan plan = ResidualPlan.prepare(series, order, getModel().coefficients());
+        FittedModel model = getFit().model();
+        TableSeries rows = series.hasGaps() ? series.markGaps(Forecaster.getPeriod(model)) : series;
+        ResidualPlan plan = series.hasGaps()
+                ? new ResidualPlan(GapResiduals.createTask(model, rows.getRowCount()), List.of())
+                : ResidualPlan.prepare(series, order, model.coefficients());
         return AnalysisResponse.newBuilder()
-                .addAllBlocks(series.writeOutputs(plan.task(), plan.chunkInputs(), targetSupplier))
+                .addAllBlocks(rows.writeOutputs(plan.task(), plan.chunkInputs(), targetSupplier))
                 .build();
     }
 
-    private FittedModel getModel() {
-        return StoredFits.toResult(order, request.getFit()).model();
+    private FitResult getFit() {
+        return StoredFits.toResult(order, request.getFit());
     }
 
-    private TableSeries openSeries(TableSnapshot table, long lastKey) {
-        RowOptions selected = selection.getRowOptions(order);
-        RowOptions rowOptions = new RowOptions(selected.firstKey(), lastKey, selected.onDuplicate(), selected.onGap());
-        return seriesSource.open(SearchDefinitions.toSeriesRequest(selection, table, rowOptions, waitTimeout, _ -> {}));
+    /** Opens the readings alone, without filled rows. */
+    private TableSeries openSeries(TableSnapshot table, long lastKey, int chunkRows) {
+        SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
+        TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
+        return seriesSource.open(
+                new SeriesRequest(table, key, modelGrid, chunkRows, selection.owner(), waitTimeout, _ -> {}));
+    }
+
+    /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */
+    private OnGap getOnGap() {
+        OnGap onGap = selection.series().onGap();
+        if (onGap == OnGap.CONSECUTIVE
+                || (onGap == OnGap.IGNORE
+                        && request.hasFit()
+                        && !request.getFit().hasGrid())) {
+            return OnGap.CONSECUTIVE;
+        }
+        return onGap == OnGap.ERROR && !request.hasFit() ? OnGap.ERROR : OnGap.IGNORE;
     }
 }

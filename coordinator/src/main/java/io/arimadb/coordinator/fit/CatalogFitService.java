@@ -16,6 +16,7 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.rpc.proto.AnalysisRequest;
+import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
@@ -78,8 +79,8 @@ public final class CatalogFitService implements FitService {
         Search search = Optional.ofNullable(request.requestId())
                 .flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId))
                 .orElseGet(() -> {
-                    long searchId = catalog.execute(CatalogCommands.submitSearch(
-                            SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
+                    long searchId = catalog.execute(CatalogCommands.submitSearch(SearchDefinitions.createDefinition(
+                            request, state.getTable(request.series().tableName()))));
                     return catalog.getLocalState().getSearch(searchId);
                 });
         if (request.requestId() != null && !SearchDefinitions.matchesRequest(search.definition(), request)) {
@@ -153,41 +154,42 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
-    public Forecast forecast(long fitId, int stepCount, double level, boolean fromNewestRows) {
+    public Forecast forecast(
+            long fitId, int stepCount, double level, boolean fromNewestRows, Consumer<String> warningListener) {
         Forecaster.checkArguments(stepCount, level);
         FitRow fit = getCompleteFit(fitId);
         if (fromNewestRows) {
             return runAnalysis(
-                    buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)), Forecast.class);
+                    buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
+                    Forecast.class,
+                    warningListener);
         }
         FitResult result = requireNonNull(fit.result());
         return new Forecast(
-                fit.timeColumnType(),
-                result.lastKey(),
-                result.keyStep(),
-                Forecaster.forecast(result.model(), stepCount, level));
+                fit.timeColumnType(), result.rows().lastKey(), result.rows().grid(), result.forecast(stepCount, level));
     }
 
     @Override
-    public BacktestResult runBacktest(long fitId, Backtest backtest) {
+    public BacktestResult runBacktest(long fitId, Backtest backtest, Consumer<String> warningListener) {
         AnalysisRequest.Builder request = buildAnalysis(getCompleteFit(fitId), Long.MAX_VALUE);
         request.getBacktestBuilder()
                 .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
                 .setOriginCount(backtest.originCount())
                 .setNaivePeriod(backtest.naivePeriod());
-        return runAnalysis(request, BacktestResult.class);
+        return runAnalysis(request, BacktestResult.class, warningListener);
     }
 
     @Override
-    public List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag) {
-        SearchDefinition definition =
-                SearchDefinitions.createDefinition(series, catalog.read().getTable(series.tableName()));
-        return computeCorrelogram(AnalysisRequest.newBuilder().setSeries(definition), maxLag);
+    public List<CorrelogramLag> computeSeriesCorrelogram(
+            SearchRequest series, int maxLag, Consumer<String> warningListener) {
+        SearchDefinition definition = SearchDefinitions.createDefinition(
+                series, catalog.read().getTable(series.series().tableName()));
+        return computeCorrelogram(AnalysisRequest.newBuilder().setSeries(definition), maxLag, warningListener);
     }
 
     @Override
     public List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag) {
-        return computeCorrelogram(buildResidualAnalysis(getCompleteFit(fitId)), maxLag);
+        return computeCorrelogram(buildResidualAnalysis(getCompleteFit(fitId)), maxLag, _ -> {});
     }
 
     @Override
@@ -195,7 +197,7 @@ public final class CatalogFitService implements FitService {
         FitRow fit = getCompleteFit(fitId);
         AnalysisRequest.Builder request = buildResidualAnalysis(fit);
         Column timeColumn = catalog.getLocalState()
-                .getTable(fit.request().tableName())
+                .getTable(fit.request().series().tableName())
                 .schema()
                 .getTimeColumn();
         transaction.createTable(
@@ -213,21 +215,25 @@ public final class CatalogFitService implements FitService {
                 .toList();
     }
 
-    private List<CorrelogramLag> computeCorrelogram(AnalysisRequest.Builder request, int maxLag) {
-        return List.of(runAnalysis(request.setCorrelogramMaxLag(maxLag), CorrelogramLag[].class));
+    private List<CorrelogramLag> computeCorrelogram(
+            AnalysisRequest.Builder request, int maxLag, Consumer<String> warningListener) {
+        return List.of(runAnalysis(request.setCorrelogramMaxLag(maxLag), CorrelogramLag[].class, warningListener));
     }
 
-    private <T> T runAnalysis(AnalysisRequest.Builder request, Class<T> resultType) {
-        return AnalysisResults.fromResponse(driver.runAnalysis(request.build()), resultType);
+    private <T> T runAnalysis(AnalysisRequest.Builder request, Class<T> resultType, Consumer<String> warningListener) {
+        AnalysisResponse response = driver.runAnalysis(request.build());
+        Optional.of(response.getWarning()).filter(warning -> !warning.isEmpty()).ifPresent(warningListener);
+        return AnalysisResults.fromResponse(response, resultType);
     }
 
     private AnalysisRequest.Builder buildResidualAnalysis(FitRow fit) {
-        return buildAnalysis(fit, requireNonNull(fit.result()).lastKey());
+        return buildAnalysis(fit, requireNonNull(fit.result()).rows().lastKey());
     }
 
     /** Selects the rows from the start of the fit's range to {@code lastKey}, in the table that now has its source's name. */
     private AnalysisRequest.Builder buildAnalysis(FitRow fit, long lastKey) {
-        TableSnapshot table = catalog.getLocalState().getTable(fit.request().tableName());
+        TableSnapshot table =
+                catalog.getLocalState().getTable(fit.request().series().tableName());
         ColumnType timeType = table.schema().getTimeColumn().type();
         if (timeType != fit.timeColumnType()) {
             throw new ArimadbException(

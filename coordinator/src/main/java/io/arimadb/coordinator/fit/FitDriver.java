@@ -9,10 +9,10 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.model.Order;
-import io.arimadb.model.readings.RowOptions;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
@@ -123,14 +123,14 @@ final class FitDriver implements AutoCloseable {
 
     private RunningSearch startSearch(SearchQueue.Entry entry, Search search, TableSnapshot snapshot) {
         SearchRequest request = SearchDefinitions.toRequest(search.definition());
-        Map<RowOptions, List<RunningFit>> fitsByRowOptions = search.getRunningFitIds().stream()
+        Map<SeriesKey, List<RunningFit>> fitsBySeries = search.getRunningFitIds().stream()
                 .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId))))
-                .collect(Collectors.groupingBy(fit -> request.getRowOptions(fit.getOrder())));
+                .collect(Collectors.groupingBy(fit -> request.series().resolveFor(fit.getOrder())));
         RunningSearch running = new RunningSearch(entry, new ArrayList<>(), new ArrayList<>());
-        fitsByRowOptions.forEach((rowOptions, fits) -> {
+        fitsBySeries.forEach((seriesKey, fits) -> {
             FitGroup group = new FitGroup(fits, request.fitOptions(), this::finishFit);
             Function<Consumer<String>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
-                    SearchDefinitions.toSeriesRequest(request, snapshot, rowOptions, waitTimeout, phaseListener));
+                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
             running.groups().add(group);
             running.threads().add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));
         });

@@ -1,7 +1,9 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.base.Strings;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Order;
+import io.arimadb.model.readings.OnGap;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -28,4 +30,16 @@ public record FitRow(
         @Nullable FitResult result,
         @Nullable Integer rank,
         Instant submittedAt,
-        @Nullable Instant finishedAt) {}
+        @Nullable Instant finishedAt) {
+
+    /** Returns the gap policy of the estimation. A plain order of release 0.1.0 ignored gaps by default. */
+    public OnGap getOnGap() {
+        OnGap onGap = request.series().resolveFor(order).toRowOptions().onGap();
+        return onGap == OnGap.BRIDGE && result != null && result.rows().onGap() == null ? OnGap.IGNORE : onGap;
+    }
+
+    /** Returns what the analyst should know about the rows of a complete fit. */
+    public @Nullable String getWarning() {
+        return result == null ? null : Strings.emptyToNull(result.rows().warning());
+    }
+}

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Order searches and their models, on any coordinator. Calls block; an interruption never cancels a fit. */
+/**
+ * Order searches and their models, on any coordinator. Calls block; an interruption never cancels a fit. A
+ * {@code warningListener} is told, on the calling thread, of gaps and of rows off the time grid.
+ */
 public interface FitService {
     /** Validates the request, pins the table's snapshot and returns the search id. */
     long submitSearch(SearchRequest request);
@@ -43,13 +46,14 @@ public interface FitService {
     FitRow getCompleteFit(long fitId);
 
     /** Forecasts from the end of the fit's snapshot, or, without refitting, from the table's newest rows. */
-    Forecast forecast(long fitId, int stepCount, double level, boolean fromNewestRows);
+    Forecast forecast(
+            long fitId, int stepCount, double level, boolean fromNewestRows, Consumer<String> warningListener);
 
     /** Tests the model's forecasts on the table's rows after the fit's last row. */
-    BacktestResult runBacktest(long fitId, Backtest backtest);
+    BacktestResult runBacktest(long fitId, Backtest backtest, Consumer<String> warningListener);
 
     /** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
-    List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag);
+    List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag, Consumer<String> warningListener);
 
     /** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's current rows in the fitted range. */
     List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag);

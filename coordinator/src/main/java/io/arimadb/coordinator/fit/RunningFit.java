@@ -10,6 +10,7 @@ import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -49,14 +50,13 @@ final class RunningFit implements FitListener {
     FitOutcome fitModel(TableSeries series, FitOptions options) {
         try {
             phase = "fitting";
-            FittedModel model = Estimator.fit(series, order, options, this);
+            FittedModel model = series.getPlan().adjustRowCount(Estimator.fit(series, order, options, this));
             FitResult result = new FitResult(
                     model,
-                    series.getGapCount(),
+                    FittedRows.of(series.getPlan()),
+                    Forecaster.computeEndState(model, series).orElse(null),
                     series.getChunkCount(),
-                    series.getBytesRedistributed(),
-                    series.getLastKey(),
-                    series.getKeyStep());
+                    series.getBytesRedistributed());
             return buildOutcome(StoredFits.toMessage(result)).build();
         } catch (RuntimeException | Error e) {
             return createFailure(e);

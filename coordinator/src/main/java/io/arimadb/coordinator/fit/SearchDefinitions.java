@@ -1,17 +1,16 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.Lists;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.RowOptions;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
@@ -25,7 +24,7 @@ final class SearchDefinitions {
 
     /** Validates {@code request} against {@code table}. */
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
-        getValueColumnIndex(table, request.valueColumn());
+        checkValueColumn(table, request.series().valueColumn());
         return encodeRequest(request)
                 .setTableId(table.id())
                 .setTimeTypeCode(table.schema().getTimeColumn().type().getCode())
@@ -48,35 +47,29 @@ final class SearchDefinitions {
                 definition.getSeedStates());
         return new SearchRequest(
                 definition.getOwner(),
-                definition.getTableName(),
-                definition.getValueColumn(),
+                new SeriesKey(
+                        definition.getTableName(),
+                        definition.getValueColumn(),
+                        BlockMessages.fromMessage(definition.getKeyRange()),
+                        OnDuplicate.valueOf(definition.getOnDuplicate()),
+                        definition.hasOnGap() ? OnGap.valueOf(definition.getOnGap()) : null),
                 String.join("; ", definition.getOrdersList()),
                 definition.getRequestId().isEmpty() ? null : definition.getRequestId(),
                 definition.getChunkRows(),
-                BlockMessages.fromMessage(definition.getKeyRange()),
-                OnDuplicate.valueOf(definition.getOnDuplicate()),
-                definition.hasOnGap() ? OnGap.valueOf(definition.getOnGap()) : null,
                 options);
     }
 
     static SeriesRequest toSeriesRequest(
             SearchRequest request,
             TableSnapshot table,
-            RowOptions rowOptions,
+            SeriesKey key,
             Duration waitTimeout,
             Consumer<String> phaseListener) {
         return new SeriesRequest(
-                table,
-                getValueColumnIndex(table, request.valueColumn()),
-                rowOptions,
-                Math.toIntExact(request.chunkRows()),
-                request.owner(),
-                waitTimeout,
-                phaseListener);
+                table, key, null, Math.toIntExact(request.chunkRows()), request.owner(), waitTimeout, phaseListener);
     }
 
-    @CanIgnoreReturnValue
-    private static int getValueColumnIndex(TableSnapshot table, String columnName) {
+    private static void checkValueColumn(TableSnapshot table, String columnName) {
         int index = table.schema().getColumnIndex(columnName);
         ColumnType type = table.schema().columns().get(index).type();
         if (!type.isNumeric()) {
@@ -90,7 +83,6 @@ final class SearchDefinitions {
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "value column \"%s\" is the time column of table \"%s\"".formatted(columnName, table.name()));
         }
-        return index;
     }
 
     private static SearchDefinition.Builder encodeRequest(SearchRequest request) {
@@ -98,12 +90,12 @@ final class SearchDefinitions {
         FitOptions options = request.fitOptions();
         SearchDefinition.Builder definition = SearchDefinition.newBuilder()
                 .setOwner(request.owner())
-                .setTableName(request.tableName())
-                .setValueColumn(request.valueColumn())
+                .setTableName(request.series().tableName())
+                .setValueColumn(request.series().valueColumn())
                 .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))
                 .setChunkRows((int) request.chunkRows())
-                .setKeyRange(BlockMessages.toMessage(request.keyRange()))
-                .setOnDuplicate(request.onDuplicate().name())
+                .setKeyRange(BlockMessages.toMessage(request.series().keyRange()))
+                .setOnDuplicate(request.series().onDuplicate().name())
                 .setInitialValues(options.initialValues().name())
                 .setLagging(options.lagging().name())
                 .setSeedStates(options.seedStates());
@@ -111,7 +103,7 @@ final class SearchDefinitions {
             checkCount("the length of request_id", request.requestId().length(), SearchRequest.MAX_REQUEST_ID_LENGTH);
             definition.setRequestId(request.requestId());
         }
-        Optional.ofNullable(request.onGap()).map(OnGap::name).ifPresent(definition::setOnGap);
+        Optional.ofNullable(request.series().onGap()).map(OnGap::name).ifPresent(definition::setOnGap);
         Optional.ofNullable(options.includeMean()).ifPresent(definition::setIncludeMean);
         return definition;
     }

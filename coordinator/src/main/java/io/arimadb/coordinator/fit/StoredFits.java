@@ -1,11 +1,17 @@
 package io.arimadb.coordinator.fit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Doubles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.forecast.FilteredState;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.proto.StoredPass;
@@ -17,7 +23,8 @@ final class StoredFits {
 
     static StoredFit toMessage(FitResult result) {
         FittedModel model = result.model();
-        return StoredFit.newBuilder()
+        FittedRows rows = result.rows();
+        StoredFit.Builder fit = StoredFit.newBuilder()
                 .addAllCoefficients(Doubles.asList(model.coefficients()))
                 .addAllStandardErrors(Doubles.asList(model.standardErrors()))
                 .setRowCount(model.rowCount())
@@ -27,12 +34,23 @@ final class StoredFits {
                 .setPassCount(model.passCount())
                 .addAllLastValues(Doubles.asList(model.lastValues()))
                 .addAllLastResiduals(Doubles.asList(model.lastResiduals()))
-                .setGapCount(result.gapCount())
+                .setGapCount(rows.gapCount())
                 .setChunkCount(result.chunkCount())
                 .setBytesRedistributed(result.bytesRedistributed())
-                .setLastKey(result.lastKey())
-                .setKeyStep(result.keyStep())
-                .build();
+                .setLastKey(rows.lastKey())
+                .setKeyStep(rows.grid().step());
+        if (rows.onGap() != null) {
+            fit.setGrid(GridMessages.toMessage(rows.grid()))
+                    .setOnGap(rows.onGap().name())
+                    .setReadingCount(rows.readingCount())
+                    .setTimeInterval(requireNonNull(rows.interval()))
+                    .setWarning(rows.warning());
+        }
+        if (result.endState() != null) {
+            fit.addAllStateContributions(Doubles.asList(result.endState().contributions()))
+                    .addAllGapVariances(Doubles.asList(result.endState().gapVariances()));
+        }
+        return fit.build();
     }
 
     static FitResult toResult(Order order, StoredFit fit) {
@@ -47,13 +65,23 @@ final class StoredFits {
                 fit.getPassCount(),
                 Doubles.toArray(fit.getLastValuesList()),
                 Doubles.toArray(fit.getLastResidualsList()));
-        return new FitResult(
-                model,
-                fit.getGapCount(),
-                fit.getChunkCount(),
-                fit.getBytesRedistributed(),
+        FilteredState endState = fit.getGapVariancesCount() == 0
+                ? null
+                : new FilteredState(
+                        Doubles.toArray(fit.getStateContributionsList()), Doubles.toArray(fit.getGapVariancesList()));
+        return new FitResult(model, toRows(fit), endState, fit.getChunkCount(), fit.getBytesRedistributed());
+    }
+
+    private static FittedRows toRows(StoredFit fit) {
+        boolean hasGrid = fit.hasGrid();
+        return new FittedRows(
+                hasGrid ? GridMessages.toGrid(fit.getGrid()) : TimeGrid.createIrregular(fit.getKeyStep()),
+                hasGrid ? fit.getTimeInterval() : null,
+                hasGrid ? OnGap.valueOf(fit.getOnGap()) : null,
                 fit.getLastKey(),
-                fit.getKeyStep());
+                hasGrid ? fit.getReadingCount() : fit.getRowCount(),
+                fit.getGapCount(),
+                fit.getWarning());
     }
 
     static IterationRow toIterationRow(long fitId, long searchId, StoredPass pass) {

@@ -1,54 +1,75 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.coordinator.layout.SeriesAssembler.AssembledSeries;
+import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.SeriesPlan;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A series whose chunks are on the workers. Its chunks are kept until it is closed. */
 final class DistributedSeries implements TableSeries {
+    private final SeriesAssembler assembler;
+    private final Function<ChunkSequence, Shared> sharedFactory;
     private final Shared shared;
     private final Consumer<PassReport> reportListener;
     private final Runnable closeAction;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** What a series has in common with the handles from {@link #observe}. */
-    record Shared(AssembledSeries series, PassRunner runner, PassBatcher batcher, StatisticCache statistics) {}
+    record Shared(PassRunner runner, PassBatcher batcher, StatisticCache statistics) {}
 
-    DistributedSeries(Shared shared, Consumer<PassReport> reportListener, Runnable closeAction) {
+    private DistributedSeries(
+            SeriesAssembler assembler,
+            Function<ChunkSequence, Shared> sharedFactory,
+            Shared shared,
+            Consumer<PassReport> reportListener,
+            Runnable closeAction) {
+        this.assembler = assembler;
+        this.sharedFactory = sharedFactory;
         this.shared = shared;
         this.reportListener = reportListener;
         this.closeAction = closeAction;
     }
 
+    /** Returns the rows that the assembler's plan gives the estimator. */
+    static DistributedSeries create(
+            SeriesAssembler assembler, Function<ChunkSequence, Shared> sharedFactory, Runnable closeAction) {
+        Shared shared =
+                sharedFactory.apply(assembler.createSequence(assembler.getPlan().fill()));
+        return new DistributedSeries(assembler, sharedFactory, shared, _ -> {}, closeAction);
+    }
+
     @Override
     public DistributedSeries observe(Consumer<PassReport> listener) {
         shared.batcher.addParticipant();
-        return new DistributedSeries(shared, listener, shared.batcher::removeParticipant);
+        return new DistributedSeries(assembler, sharedFactory, shared, listener, shared.batcher::removeParticipant);
     }
 
     @Override
     public long getRowCount() {
-        return shared.series.sequence().getRowCount();
+        return shared.runner.sequence().getRowCount();
     }
 
     @Override
     public int getChunkCount() {
-        return shared.series.sequence().getChunks().size();
+        return shared.runner.sequence().getChunks().size();
     }
 
     @Override
     public int getChunkRowCount(int chunkIndex) {
-        return shared.series.sequence().getChunkRowCount(chunkIndex);
+        return shared.runner.sequence().getChunkRowCount(chunkIndex);
     }
 
     @Override
@@ -63,7 +84,7 @@ final class DistributedSeries implements TableSeries {
 
     @Override
     public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
-        return type.cast(shared.statistics.getStatistic(shared.series.sequence().getDigest(), key, computation));
+        return type.cast(shared.statistics.getStatistic(shared.runner.sequence().getDigest(), key, computation));
     }
 
     @Override
@@ -73,23 +94,33 @@ final class DistributedSeries implements TableSeries {
     }
 
     @Override
-    public long getGapCount() {
-        return shared.series.gaps().occurrences().count();
-    }
-
-    @Override
     public long getBytesRedistributed() {
         return shared.runner.context().getBytesRedistributed();
     }
 
     @Override
-    public long getLastKey() {
-        return shared.series.statistics().last().key();
+    public SeriesPlan getPlan() {
+        return assembler.getPlan();
     }
 
     @Override
-    public long getKeyStep() {
-        return shared.series.statistics().getKeyStep();
+    public ChunkedSeries getValues() {
+        return createView(GapFill.NONE);
+    }
+
+    @Override
+    public long[] readKeys(long firstRowIndex, int count) {
+        return assembler.readKeys(firstRowIndex, count);
+    }
+
+    @Override
+    public TableSeries markGaps(int period) {
+        return createView(GapFill.createMarking(period));
+    }
+
+    private DistributedSeries createView(GapFill fill) {
+        return new DistributedSeries(
+                assembler, sharedFactory, sharedFactory.apply(assembler.createSequence(fill)), _ -> {}, () -> {});
     }
 
     @Override

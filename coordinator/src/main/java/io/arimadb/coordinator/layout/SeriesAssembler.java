@@ -8,66 +8,110 @@ import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.pass.ChunkSequence;
-import io.arimadb.model.readings.Gaps;
+import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.GridSelection;
+import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.readings.KeySample;
 import io.arimadb.model.readings.OnDuplicate;
-import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.SeriesPlan;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.GridMessages;
+import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Applies a fit's row options across chunks: the distributed counterpart of {@code Readings.toSeries}. */
+/**
+ * Applies a fit's row options across chunks: the distributed counterpart of {@code Readings.toSeries}. A chunk that they
+ * leave as it is gets no view, and one whose rows are at consecutive grid times is not scanned. Thread-safe.
+ */
 final class SeriesAssembler {
-    private static final int MAX_INTERPOLATED_ROWS_PER_CHUNK = 1 << 22;
+    private static final int MAX_FILLED_ROWS_PER_CHUNK = 1 << 22;
 
     private final ChunkDispatcher dispatcher;
     private final SeriesContext context;
     private final RowOptions options;
     private final KeyRange selectedKeys;
-    private final LongFunction<String> keyFormatter;
+    private final SeriesColumns columns;
 
-    record AssembledSeries(ChunkSequence sequence, ReadingStatistics statistics, Gaps gaps) {}
+    /** The non-empty chunks, cut to the key range and with distinct times. */
+    private final List<SelectedChunk> chunks;
 
-    SeriesAssembler(ChunkDispatcher dispatcher, SeriesContext context, RowOptions options) {
-        this.dispatcher = dispatcher;
-        this.context = context;
-        this.options = options;
-        this.selectedKeys = new KeyRange(options.firstKey(), options.lastKey());
-        this.keyFormatter = context.getSnapshot().schema().getTimeColumn().type()::formatKey;
-    }
+    private final SeriesPlan plan;
+
+    private record SelectedChunk(ChunkReference reference, ReadingStatistics statistics) {}
 
     /** Builds the chunks that do not exist yet. Throws {@code INVALID_SERIES} if the options reject the rows. */
-    AssembledSeries assembleSeries(List<Chunk> chunks) {
-        List<Part> parts = new ArrayList<>(Lists.transform(chunks, Part::new));
-        describeParts(parts, 0);
-        List<Part> altered = parts.stream().filter(this::needsSelection).toList();
-        altered.forEach(part -> part.reference =
-                part.reference.withSelection(createSelection(part).build()));
-        describeParts(altered, 0);
-        parts.removeIf(part -> part.statistics.keyCount() == 0);
-
-        ReadingStatistics statistics =
-                parts.stream().map(part -> part.statistics).reduce(ReadingStatistics.EMPTY, ReadingStatistics::append);
-        statistics.check(options.onDuplicate(), keyFormatter);
-        Gaps gaps = findGaps(parts, statistics.getKeyStep());
-        gaps.check(options.onGap(), statistics, keyFormatter);
-        if (options.onGap() == OnGap.INTERPOLATE) {
-            interpolateGaps(parts, statistics.getKeyStep());
-        }
-        ChunkSequence sequence = new ChunkSequence(
-                Lists.transform(parts, part -> part.reference), Lists.transform(parts, part -> part.rowCount));
-        return new AssembledSeries(sequence, statistics, gaps);
+    SeriesAssembler(
+            ChunkDispatcher dispatcher, SeriesContext context, SeriesRequest request, List<Chunk> storedChunks) {
+        this.dispatcher = dispatcher;
+        this.context = context;
+        options = request.rowOptions();
+        selectedKeys = new KeyRange(options.firstKey(), options.lastKey());
+        columns = SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
+        chunks = selectRows(storedChunks);
+        ReadingStatistics statistics = chunks.stream()
+                .map(SelectedChunk::statistics)
+                .reduce(ReadingStatistics.EMPTY, ReadingStatistics::append);
+        statistics.check(options.onDuplicate(), columns);
+        KeyReader keys = new KeyReader(
+                dispatcher,
+                context,
+                Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics)));
+        plan = SeriesPlan.create(
+                statistics,
+                new KeySample(keys.readKeys(KeySample.chooseWindows(statistics.keyCount()))),
+                options.onGap(),
+                columns,
+                request.modelGrid(),
+                (grid, fill) -> scanChunks(grid, fill).stream()
+                        .reduce(GridStatistics.EMPTY, (first, next) -> first.append(next, grid, fill)));
     }
 
-    private boolean needsSelection(Part part) {
-        ReadingStatistics statistics = part.statistics;
+    SeriesPlan getPlan() {
+        return plan;
+    }
+
+    /** Returns the chunks with one row for each grid time that has a reading, and with their gaps filled. */
+    ChunkSequence createSequence(GapFill fill) {
+        List<SeriesPart> parts = createParts(fill);
+        return new ChunkSequence(
+                Lists.transform(parts, SeriesPart::reference), Lists.transform(parts, SeriesPart::rowCount));
+    }
+
+    /** Returns the keys of the rows of {@code createSequence(GapFill.NONE)}. */
+    long[] readKeys(long firstRowIndex, int count) {
+        return new KeyReader(dispatcher, context, createParts(GapFill.NONE))
+                .readKeys(List.of(new KeySample.Window(firstRowIndex, count)))
+                .getFirst();
+    }
+
+    private List<SelectedChunk> selectRows(List<Chunk> storedChunks) {
+        List<SelectedChunk> whole = describeChunks(Lists.transform(storedChunks, ChunkReference::ofWholeChunk));
+        var altered = describeChunks(whole.stream()
+                        .filter(this::needsSelection)
+                        .map(chunk -> chunk.reference.withSelection(
+                                createSelection(chunk).build()))
+                        .toList())
+                .iterator();
+        List<SelectedChunk> selected = new ArrayList<>();
+        whole.forEach(chunk -> selected.add(needsSelection(chunk) ? altered.next() : chunk));
+        selected.removeIf(chunk -> chunk.statistics.keyCount() == 0);
+        return selected;
+    }
+
+    private boolean needsSelection(SelectedChunk chunk) {
+        ReadingStatistics statistics = chunk.statistics;
         return statistics.keyCount() > 0
                 && (!selectedKeys.encloses(new KeyRange(
                                 statistics.firstKey(), statistics.last().key()))
@@ -75,83 +119,112 @@ final class SeriesAssembler {
     }
 
     /** Clips the range to the chunk, so that fits with different ranges share the views of inner chunks. */
-    private RowSelection.Builder createSelection(Part part) {
+    private RowSelection.Builder createSelection(SelectedChunk chunk) {
         KeyRange interval =
-                BlockMessages.fromMessage(part.reference.view().getId().getInterval());
+                BlockMessages.fromMessage(chunk.reference.view().getId().getInterval());
         return RowSelection.newBuilder()
                 .setRange(
                         BlockMessages.toMessage(selectedKeys.intersect(interval).orElseThrow()))
                 .setOnDuplicate(options.onDuplicate().name());
     }
 
-    /** Gives each part its gaps, including the one before its first reading, and returns those of the series. */
-    private Gaps findGaps(List<Part> parts, long keyStep) {
-        describeParts(
-                parts.stream()
-                        .filter(part -> Gaps.countMissing(part.statistics.maximumStep(), keyStep) > 0)
-                        .toList(),
-                keyStep);
-        for (int i = 1; i < parts.size(); i++) {
-            Part part = parts.get(i);
-            long previousKey = parts.get(i - 1).statistics.last().key();
-            part.gaps = Gaps.findBetween(previousKey, part.statistics.firstKey(), keyStep)
-                    .append(part.gaps);
+    private List<SeriesPart> createParts(GapFill fill) {
+        if (plan.statistics().getOmittedCount() == 0
+                && fill.getLength(plan.statistics().missingCount()) == 0) {
+            return Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics));
         }
-        return parts.stream().map(part -> part.gaps).reduce(Gaps.NONE, Gaps::append);
-    }
-
-    private void interpolateGaps(List<Part> parts, long keyStep) {
-        Reading previous = null;
-        for (Part part : parts) {
-            long missingCount = part.gaps.missingCount();
-            if (missingCount > MAX_INTERPOLATED_ROWS_PER_CHUNK) {
-                throw new ArimadbException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "%s readings are missing after time %s; at most %s are interpolated in one chunk"
-                                .formatted(
-                                        missingCount,
-                                        keyFormatter.apply(
-                                                part.gaps.occurrences().firstKey()),
-                                        MAX_INTERPOLATED_ROWS_PER_CHUNK));
-            }
-            if (missingCount > 0) {
-                RowSelection.Builder selection = createSelection(part).setInterpolationStep(keyStep);
-                if (previous != null) {
-                    selection.setPrevious(ChunkMessages.toMessage(previous));
+        List<GridStatistics> scans = scanChunks(plan.grid(), fill);
+        List<SeriesPart> parts = new ArrayList<>();
+        GridStatistics preceding = GridStatistics.EMPTY;
+        for (int i = 0; i < chunks.size(); i++) {
+            SelectedChunk chunk = chunks.get(i);
+            GridStatistics scan = scans.get(i);
+            GridStatistics total = preceding.append(scan, plan.grid(), fill);
+            long filledCount = total.filledCount() - preceding.filledCount();
+            checkFilledCount(filledCount, scan);
+            if (filledCount == 0 && scan.getOmittedCount() == 0) {
+                parts.add(SeriesPart.of(chunk.reference, chunk.statistics));
+            } else if (scan.readingCount() > 0) {
+                RowSelection.Builder selection = createSelection(chunk)
+                        .setPlacement(GridMessages.toMessage(createGridSelection(plan.grid(), i), fill));
+                if (preceding.readingCount() > 0) {
+                    selection.setPrevious(ChunkMessages.toMessage(preceding.last()));
                 }
-                part.reference = part.reference.withSelection(selection.build());
-                part.rowCount += (int) missingCount;
+                int rowCount = (int) (scan.readingCount() + filledCount);
+                parts.add(new SeriesPart(chunk.reference.withSelection(selection.build()), rowCount, 0, 0));
             }
-            previous = part.statistics.last();
+            preceding = total;
+        }
+        return parts;
+    }
+
+    private void checkFilledCount(long filledCount, GridStatistics scan) {
+        if (filledCount > MAX_FILLED_ROWS_PER_CHUNK) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "%s readings are missing in the chunk that ends at time %s, but the limit is %s; narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing"
+                            .formatted(
+                                    filledCount,
+                                    columns.keyFormatter().apply(scan.last().key()),
+                                    MAX_FILLED_ROWS_PER_CHUNK));
         }
     }
 
-    private void describeParts(List<Part> parts, long keyStep) {
-        List<ChunkItemResult> results = dispatcher.readItems(
-                context,
-                Lists.transform(parts, part -> part.reference.chunk()),
-                parts.stream()
-                        .map(part -> part.reference
-                                .createItem()
-                                .setDescribeKeyStep(keyStep)
-                                .build())
-                        .toList());
-        for (int i = 0; i < parts.size(); i++) {
-            Part part = parts.get(i);
-            part.statistics = ChunkMessages.toStatistics(results.get(i).getDescription());
-            part.gaps = ChunkMessages.toGaps(results.get(i).getDescription());
-            part.rowCount = Math.toIntExact(part.statistics.keyCount());
-        }
+    private GridSelection createGridSelection(TimeGrid grid, int index) {
+        return new GridSelection(
+                grid,
+                index == 0 ? null : chunks.get(index - 1).statistics.last().key(),
+                index == chunks.size() - 1
+                        ? null
+                        : chunks.get(index + 1).statistics.firstKey());
     }
 
-    private static final class Part {
-        ChunkReference reference;
-        ReadingStatistics statistics = ReadingStatistics.EMPTY;
-        Gaps gaps = Gaps.NONE;
-        int rowCount;
-
-        Part(Chunk chunk) {
-            reference = ChunkReference.ofWholeChunk(chunk);
+    /** The results are cached with the chunks, so a repeated scan sends no message. */
+    private List<GridStatistics> scanChunks(TimeGrid grid, GapFill fill) {
+        List<GridStatistics> scans =
+                new ArrayList<>(Lists.transform(chunks, chunk -> GridStatistics.createComplete(chunk.statistics)));
+        List<Integer> irregular = IntStream.range(0, chunks.size())
+                .filter(index -> !createGridSelection(grid, index).isComplete(chunks.get(index).statistics))
+                .boxed()
+                .toList();
+        List<ChunkItemResult> results = readItems(
+                irregular,
+                index -> chunks.get(index).reference,
+                (index, item) -> item.setScanGrid(GridMessages.toMessage(createGridSelection(grid, index), fill)));
+        for (int i = 0; i < results.size(); i++) {
+            scans.set(irregular.get(i), GridMessages.toStatistics(results.get(i).getGridStatistics()));
         }
+        return scans;
+    }
+
+    private List<SelectedChunk> describeChunks(List<ChunkReference> references) {
+        List<ChunkItemResult> results =
+                readItems(references, reference -> reference, (_, item) -> item.setDescribe(true));
+        return IntStream.range(0, results.size())
+                .mapToObj(i -> new SelectedChunk(
+                        references.get(i),
+                        ChunkMessages.toStatistics(results.get(i).getDescription())))
+                .toList();
+    }
+
+    private <T> List<ChunkItemResult> readItems(
+            List<T> elements,
+            Function<T, ChunkReference> toReference,
+            BiFunction<T, ChunkItem.Builder, ChunkItem.Builder> operation) {
+        return elements.isEmpty()
+                ? List.of()
+                : dispatcher.readItems(
+                        context,
+                        elements.stream()
+                                .map(toReference)
+                                .map(ChunkReference::chunk)
+                                .toList(),
+                        elements.stream()
+                                .map(element -> operation
+                                        .apply(
+                                                element,
+                                                toReference.apply(element).createItem())
+                                        .build())
+                                .toList());
     }
 }

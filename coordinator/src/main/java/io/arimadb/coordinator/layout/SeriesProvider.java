@@ -10,7 +10,6 @@ import io.arimadb.coordinator.chunk.ChunkMaintenance;
 import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.coordinator.layout.SeriesAssembler.AssembledSeries;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
@@ -60,14 +59,15 @@ public final class SeriesProvider implements SeriesSource {
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
         try {
             context.startPhase("redistributing");
-            AssembledSeries series =
-                    new SeriesAssembler(dispatcher, context, request.rowOptions()).assembleSeries(chunks);
+            SeriesAssembler assembler = new SeriesAssembler(dispatcher, context, request, chunks);
             context.startPhase("fitting");
-            PassRunner runner = new PassRunner(dispatcher, context, series.sequence(), cluster.epoch());
-            PassBatcher batcher = new PassBatcher(runner, estimatePassDuration(rowCount, chunks.size(), workers));
-            return new DistributedSeries(
-                    new DistributedSeries.Shared(series, runner, batcher, statistics),
-                    _ -> {},
+            Duration passDuration = estimatePassDuration(rowCount, chunks.size(), workers);
+            return DistributedSeries.create(
+                    assembler,
+                    sequence -> {
+                        PassRunner runner = new PassRunner(dispatcher, context, sequence, cluster.epoch());
+                        return new DistributedSeries.Shared(runner, new PassBatcher(runner, passDuration), statistics);
+                    },
                     () -> registry.releaseChunks(chunks));
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);

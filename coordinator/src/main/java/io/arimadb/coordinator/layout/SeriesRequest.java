@@ -2,21 +2,34 @@ package io.arimadb.coordinator.layout;
 
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.TimeGrid;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects a series. The caller keeps {@code snapshot} pinned until it has closed the series.
  *
+ * @param key with a resolved gap policy
+ * @param modelGrid the grid of the model that will be applied to the series; null to infer one
  * @param chunkRows the maximum number of rows in a chunk
  * @param waitTimeout how long an operation may wait for workers without progress
  * @param phaseListener told what the series is doing or waiting for, from any thread
  */
 public record SeriesRequest(
         TableSnapshot snapshot,
-        int valueColumnIndex,
-        RowOptions rowOptions,
+        SeriesKey key,
+        @Nullable TimeGrid modelGrid,
         int chunkRows,
         String owner,
         Duration waitTimeout,
-        Consumer<String> phaseListener) {}
+        Consumer<String> phaseListener) {
+
+    public int valueColumnIndex() {
+        return snapshot.schema().getColumnIndex(key.valueColumn());
+    }
+
+    public RowOptions rowOptions() {
+        return key.toRowOptions();
+    }
+}

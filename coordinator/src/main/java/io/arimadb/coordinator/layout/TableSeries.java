@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.layout;
 
 import io.arimadb.coordinator.pass.PassReport;
+import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.rpc.proto.BlockTarget;
@@ -9,8 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A series that was read from a table snapshot. It holds resources until it is closed. */
-public interface TableSeries extends ChunkedSeries, AutoCloseable {
+/** A series that was read from a table snapshot. Its rows are those that the estimator sees. It holds resources until it is closed. */
+public interface TableSeries extends ChunkedSeries, TimedSeries, AutoCloseable {
     /**
      * Returns a handle for one thread's fits, which reports their passes. A pass waits briefly for a task from every
      * open handle, so create all handles before the fits start, and close each as soon as its last fit ends.
@@ -24,14 +25,11 @@ public interface TableSeries extends ChunkedSeries, AutoCloseable {
      */
     List<WrittenBlock> writeOutputs(ChunkTask task, List<double[]> chunkInputs, Supplier<BlockTarget> targetSupplier);
 
-    long getGapCount();
-
     long getBytesRedistributed();
 
-    long getLastKey();
-
-    /** Returns the sampling interval. */
-    long getKeyStep();
+    /** Returns a view that is valid until this series is closed. */
+    @Override
+    TableSeries markGaps(int period);
 
     @Override
     void close();

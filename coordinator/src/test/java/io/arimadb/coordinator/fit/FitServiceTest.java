@@ -10,6 +10,7 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
@@ -20,7 +21,8 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FitServiceTest {
+    private static final TimeGrid ROW_INDEX_GRID = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final InMemoryCatalog catalog = new InMemoryCatalog(1);
@@ -75,7 +78,9 @@ class FitServiceTest {
                 .containsExactly(FitStatus.COMPLETE, FitStatus.FAILED, FitStatus.COMPLETE);
         assertThat(rows).extracting(FitRow::rank).containsExactly(2, null, 1);
         assertRefused(
-                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "too few rows", () -> fits.forecast(2, 1, 0.95, false));
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "too few rows",
+                () -> fits.forecast(2, 1, 0.95, false, _ -> {}));
         assertThat(fits.listFits(new FitFilter(3L, null)))
                 .extracting(FitRow::rank)
                 .containsExactly(1);
@@ -118,9 +123,9 @@ class FitServiceTest {
         assertThat(waitForSearch(searchId).getFirst().result().model())
                 .usingRecursiveComparison()
                 .isEqualTo(expected);
-        assertThat(fits.forecast(1, 5, 0.9, false))
-                .isEqualTo(new Forecast(ColumnType.BIGINT, 999, 1, Forecaster.forecast(expected, 5, 0.9)));
-        assertRefused(ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(1, 5, 0.9, true));
+        assertThat(fits.forecast(1, 5, 0.9, false, _ -> {}))
+                .isEqualTo(new Forecast(ColumnType.BIGINT, 999, ROW_INDEX_GRID, Forecaster.forecast(expected, 5, 0.9)));
+        assertRefused(ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(1, 5, 0.9, true, _ -> {}));
     }
 
     @Test
@@ -216,19 +221,22 @@ class FitServiceTest {
                 .result()
                 .model();
         fixture.appendRows("load", 1000, 1499);
-        LocalSeries allRows = LocalSeriesSource.createSeries(1500);
+        TimedSeries allRows = LocalSeriesSource.createTimedSeries(1500);
         Backtest backtest = new Backtest(10, 50, 0.8, 7);
 
-        assertThat(fits.forecast(1, 5, 0.9, true))
-                .isEqualTo(
-                        new Forecast(ColumnType.BIGINT, 1499, 1, Forecaster.forecastFromEnd(model, allRows, 5, 0.9)));
-        assertThat(fits.runBacktest(1, backtest)).isEqualTo(backtest.run(model, allRows, 1000));
+        assertThat(fits.forecast(1, 5, 0.9, true, _ -> {}))
+                .isEqualTo(new Forecast(
+                        ColumnType.BIGINT, 1499, ROW_INDEX_GRID, Forecaster.forecastFromEnd(model, allRows, 5, 0.9)));
+        assertThat(fits.runBacktest(1, backtest, _ -> {})).isEqualTo(backtest.run(model, allRows, 1000));
         assertThat(fits.computeResidualCorrelogram(1, 10))
                 .isEqualTo(Correlogram.ofResiduals(model, LocalSeriesSource.createSeries(1000), 10));
-        assertThat(fits.computeSeriesCorrelogram(SearchRequest.of(ADMINISTRATOR, "load", "value", "(0,1,0)"), 10))
+        assertThat(fits.computeSeriesCorrelogram(
+                        SearchRequest.of(ADMINISTRATOR, "load", "value", "(0,1,0)"), 10, _ -> {}))
                 .isEqualTo(Correlogram.ofSeries(allRows, Order.of(0, 1, 0), 10));
         assertRefused(
-                ErrorCode.INVALID_SERIES, "needs 510 rows", () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0)));
+                ErrorCode.INVALID_SERIES,
+                "needs 510 rows",
+                () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0), _ -> {}));
         await().atMost(TIMEOUT).until(() -> catalog.read().getOpenTransactions().isEmpty());
     }
 
@@ -236,14 +244,10 @@ class FitServiceTest {
         FitOptions options = new FitOptions(false, FitOptions.InitialValues.ZERO, FitOptions.Lagging.PLAIN, false);
         return new SearchRequest(
                 ADMINISTRATOR,
-                "load",
-                "value",
+                new SeriesKey("load", "value", new KeyRange(0, 500), OnDuplicate.MAX, OnGap.INTERPOLATE),
                 "(1,0,0); (2,0,0)",
                 "request",
                 chunkRows,
-                new KeyRange(0, 500),
-                OnDuplicate.MAX,
-                OnGap.INTERPOLATE,
                 options);
     }
 

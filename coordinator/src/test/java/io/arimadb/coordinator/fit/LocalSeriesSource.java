@@ -9,7 +9,13 @@ import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
+import io.arimadb.model.readings.LocalTimedSeries;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.SeriesPlan;
+import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
@@ -23,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 
 /** Serves every table as one fixed AR(1) series, whose keys are the row indexes, cut to the table's row count. */
 final class LocalSeriesSource implements SeriesSource {
@@ -38,6 +45,13 @@ final class LocalSeriesSource implements SeriesSource {
                         .limit(rowCount)
                         .toArray(),
                 3);
+    }
+
+    static TimedSeries createTimedSeries(long rowCount) {
+        Readings readings = new Readings(
+                LongStream.range(0, rowCount).toArray(), createSeries(rowCount).readValues(0, (int) rowCount), (int)
+                        rowCount);
+        return LocalTimedSeries.of(readings, SeriesColumns.INTEGER_KEYS, 3);
     }
 
     /** Makes the table's passes wait, as they do for an unreachable block. */
@@ -129,23 +143,28 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
-        public long getGapCount() {
-            return 0;
-        }
-
-        @Override
         public long getBytesRedistributed() {
             return 0;
         }
 
         @Override
-        public long getLastKey() {
-            return getRowCount() - 1;
+        public SeriesPlan getPlan() {
+            return createTimedSeries(getRowCount()).getPlan();
         }
 
         @Override
-        public long getKeyStep() {
-            return 1;
+        public ChunkedSeries getValues() {
+            return this;
+        }
+
+        @Override
+        public long[] readKeys(long firstRowIndex, int count) {
+            return LongStream.range(firstRowIndex, firstRowIndex + count).toArray();
+        }
+
+        @Override
+        public TableSeries markGaps(int period) {
+            return this;
         }
 
         @Override

@@ -13,8 +13,12 @@ public record Accuracy(double mape, double mae, double rmse) {
         private final DoubleSummaryStatistics absoluteErrors = new DoubleSummaryStatistics();
         private final DoubleSummaryStatistics squaredErrors = new DoubleSummaryStatistics();
 
+        /** Does nothing if either argument is NaN. */
         void addForecast(double forecast, double actual) {
             double error = Math.abs(forecast - actual);
+            if (Double.isNaN(error)) {
+                return;
+            }
             absoluteErrors.accept(error);
             squaredErrors.accept(error * error);
             if (actual != 0) {
@@ -22,7 +26,14 @@ public record Accuracy(double mape, double mae, double rmse) {
             }
         }
 
+        int getCount() {
+            return (int) absoluteErrors.getCount();
+        }
+
         Accuracy build() {
+            if (getCount() == 0) {
+                return new Accuracy(Double.NaN, Double.NaN, Double.NaN);
+            }
             return new Accuracy(
                     relativeErrors.getCount() == 0 ? Double.NaN : 100 * relativeErrors.getAverage(),
                     absoluteErrors.getAverage(),

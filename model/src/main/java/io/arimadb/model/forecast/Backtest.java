@@ -5,12 +5,12 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
-import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.readings.TimedSeries;
 import java.util.Arrays;
 
 /**
- * Forecasts {@code stepCount} rows from each of {@code originCount} origins that are {@code stepCount} rows apart, with
- * fixed coefficients. The rows before the first origin stay in their chunks; the tested rows are streamed in batches.
+ * Forecasts {@code stepCount} grid times from each of {@code originCount} consecutive origins, with fixed coefficients, and
+ * scores those that have a reading. The rows before the first origin stay in their chunks; the others are streamed.
  *
  * @param naivePeriod the period of the naive forecast; 0 for the model's longest period, or {@code stepCount} if it has none
  */
@@ -19,46 +19,89 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
 
     private static final int BATCH_ROW_COUNT = 1 << 18;
 
+    /** How far the naive forecast looks back for a reading that stands in for a missing one. */
+    private static final int NAIVE_HISTORY_SEASONS = 4;
+
     public Backtest {
         Forecaster.checkArguments(stepCount, level);
         Arguments.checkRange("origin_count", originCount, 1, MAX_TESTED_ROW_COUNT / stepCount);
         Arguments.checkRange("naive_period", naivePeriod, 0, Forecaster.MAX_STEP_COUNT);
     }
 
-    /** Runs the backtest. The first forecast is for the row at {@code firstOriginRowIndex}. */
-    public BacktestResult run(FittedModel model, ChunkedSeries series, long firstOriginRowIndex) {
+    /** Runs the backtest. The first origin is the last of the first {@code fittedRowCount} readings. */
+    public BacktestResult run(FittedModel model, TimedSeries series, long fittedRowCount) {
         int period = resolveNaivePeriod(model.order());
-        checkTestedRowCount(series.getRowCount() - firstOriginRowIndex);
-        Arguments.checkRowCount("the naive forecast", firstOriginRowIndex, period);
-        ForecastState state = ForecastState.read(model, series, firstOriginRowIndex);
-        double[] standardErrors = state.computeStandardErrors(stepCount, model.getResidualVariance());
+        Arguments.checkRowCount("the naive forecast", fittedRowCount, period);
+        GridReader reader = new GridReader(series, fittedRowCount);
+        checkTestedRowCount(reader.countRemaining());
+        ModelEquation equation = ModelEquation.of(model);
+        KalmanFilter filter = series.hasGaps()
+                ? RecentReadings.readForModel(series, fittedRowCount, model).filterValues(model)
+                : KalmanFilter.resume(equation, ForecastState.read(model, series.getValues(), fittedRowCount));
+        int testedCount = originCount * stepCount;
+        filter.limitWork(GapResiduals.OPERATION_COUNT, testedCount);
+        NaiveForecast naive = new NaiveForecast(period);
+        naive.consumeValues(RecentReadings.read(series, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
+                .values());
+        double[] variances = equation.computeInnovationVariances(stepCount);
         double quantile = Forecaster.computeQuantile(level);
         Accuracy.Builder modelAccuracy = new Accuracy.Builder();
         Accuracy.Builder naiveAccuracy = new Accuracy.Builder();
         int coveredCount = 0;
-        int testedCount = originCount * stepCount;
         int batchLength = BATCH_ROW_COUNT / stepCount * stepCount;
         for (int offset = 0; offset < testedCount; offset += batchLength) {
-            double[] values = series.readValues(
-                    firstOriginRowIndex + offset - period, period + Math.min(batchLength, testedCount - offset));
-            for (int origin = period; origin < values.length; origin += stepCount) {
+            double[] values = reader.readValues(Math.min(batchLength, testedCount - offset));
+            for (int origin = 0; origin < values.length; origin += stepCount) {
                 double[] actual = Arrays.copyOfRange(values, origin, origin + stepCount);
-                double[] forecasts = state.predictValues(stepCount);
+                FilteredState state = filter.getState(stepCount);
+                double[] forecasts = state.predictValues(equation, stepCount);
                 for (int step = 0; step < stepCount; step++) {
                     modelAccuracy.addForecast(forecasts[step], actual[step]);
-                    naiveAccuracy.addForecast(values[origin - period + step % period], actual[step]);
-                    coveredCount += Math.abs(forecasts[step] - actual[step]) <= quantile * standardErrors[step] ? 1 : 0;
+                    naiveAccuracy.addForecast(naive.predictValue(step), actual[step]);
+                    double variance = (variances[step] + state.gapVariances()[step]) * model.getResidualVariance();
+                    coveredCount += Math.abs(forecasts[step] - actual[step]) <= quantile * Math.sqrt(variance) ? 1 : 0;
+                    filter.consumeValue(actual[step]);
                 }
-                state.consumeValues(actual);
+                naive.consumeValues(actual);
             }
+        }
+        int readingCount = modelAccuracy.getCount();
+        if (readingCount == 0) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_SERIES,
+                    "nothing to score: all " + testedCount + " readings after the fit's range are missing; raise"
+                            + " origin_count, or fit with another time_to");
         }
         return new BacktestResult(
                 originCount,
                 stepCount,
+                readingCount,
                 modelAccuracy.build(),
-                (double) coveredCount / testedCount,
+                (double) coveredCount / readingCount,
                 period,
                 naiveAccuracy.build());
+    }
+
+    /** Repeats the latest reading in each phase of a season. */
+    private static final class NaiveForecast {
+        private final double[] readings;
+        private int phase;
+
+        NaiveForecast(int period) {
+            readings = new double[period];
+            Arrays.fill(readings, Double.NaN);
+        }
+
+        void consumeValues(double[] values) {
+            for (double value : values) {
+                readings[phase] = Double.isNaN(value) ? readings[phase] : value;
+                phase = (phase + 1) % readings.length;
+            }
+        }
+
+        double predictValue(int step) {
+            return readings[(phase + step) % readings.length];
+        }
     }
 
     private int resolveNaivePeriod(Order order) {

@@ -4,8 +4,10 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
-import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.readings.TimedSeries;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.hipparchus.distribution.continuous.NormalDistribution;
 
@@ -13,19 +15,53 @@ import org.hipparchus.distribution.continuous.NormalDistribution;
 public final class Forecaster {
     public static final int MAX_STEP_COUNT = 100_000;
 
+    /** A fit stores what its gaps add to the variance of at least this many steps. */
+    private static final int MIN_STORED_STEP_COUNT = 1024;
+
     private Forecaster() {}
 
-    /** Forecasts from the end of the rows that {@code model} was fitted on, without reading them. */
+    /** Forecasts from the end of the rows that {@code model} was fitted on, if the last of them have no gaps. */
     public static List<ForecastStep> forecast(FittedModel model, int stepCount, double level) {
+        return forecast(model, new ForecastState(model.lastValues(), model.lastResiduals()), stepCount, level);
+    }
+
+    public static List<ForecastStep> forecast(FittedModel model, FilteredState state, int stepCount, double level) {
         checkArguments(stepCount, level);
-        return buildSteps(model, new ForecastState(model, model.lastValues(), model.lastResiduals()), stepCount, level);
+        ModelEquation equation = ModelEquation.of(model);
+        double[] variances = equation.computeInnovationVariances(stepCount);
+        Arrays.setAll(variances, step -> variances[step] + state.getGapVariance(step, getPeriod(model)));
+        return buildSteps(model, state.predictValues(equation, stepCount), variances, level);
     }
 
     /** Forecasts from the end of {@code series}, with the coefficients and residual variance of {@code model}. */
     public static List<ForecastStep> forecastFromEnd(
-            FittedModel model, ChunkedSeries series, int stepCount, double level) {
+            FittedModel model, TimedSeries series, int stepCount, double level) {
         checkArguments(stepCount, level);
-        return buildSteps(model, ForecastState.read(model, series, series.getRowCount()), stepCount, level);
+        long rowCount = series.getValues().getRowCount();
+        if (!series.hasGaps()) {
+            return forecast(model, ForecastState.read(model, series.getValues(), rowCount), stepCount, level);
+        }
+        KalmanFilter filter =
+                RecentReadings.readForModel(series, rowCount, model).filterValues(model);
+        return forecast(model, filter.getState(stepCount), stepCount, level);
+    }
+
+    /** Returns what a fit must store besides {@code model}: nothing, unless a gap is recent enough to matter. */
+    public static Optional<FilteredState> computeEndState(FittedModel model, TimedSeries series) {
+        if (!series.hasGaps()) {
+            return Optional.empty();
+        }
+        int stepCount =
+                Math.max(MIN_STORED_STEP_COUNT, 2 * ModelEquation.of(model).getStateLength());
+        return Optional.of(
+                        RecentReadings.readForModel(series, series.getValues().getRowCount(), model))
+                .filter(RecentReadings::hasGaps)
+                .map(recent -> recent.filterValues(model).getState(stepCount).trimVariances(getPeriod(model)));
+    }
+
+    /** Returns the model's longest period. */
+    public static int getPeriod(FittedModel model) {
+        return model.order().factors().getLast().period();
     }
 
     public static void checkArguments(int stepCount, double level) {
@@ -42,11 +78,19 @@ public final class Forecaster {
         return new NormalDistribution().inverseCumulativeProbability(0.5 + level / 2);
     }
 
-    private static List<ForecastStep> buildSteps(FittedModel model, ForecastState state, int stepCount, double level) {
-        double[] values = state.predictValues(stepCount);
-        double[] errors = state.computeStandardErrors(stepCount, model.getResidualVariance());
+    private static List<ForecastStep> forecast(FittedModel model, ForecastState state, int stepCount, double level) {
+        checkArguments(stepCount, level);
+        ModelEquation equation = ModelEquation.of(model);
+        return buildSteps(
+                model, state.predictValues(equation, stepCount), equation.computeInnovationVariances(stepCount), level);
+    }
+
+    private static List<ForecastStep> buildSteps(FittedModel model, double[] values, double[] variances, double level) {
+        double[] errors = Arrays.stream(variances)
+                .map(variance -> Math.sqrt(variance * model.getResidualVariance()))
+                .toArray();
         double quantile = computeQuantile(level);
-        return IntStream.range(0, stepCount)
+        return IntStream.range(0, values.length)
                 .mapToObj(i -> new ForecastStep(
                         i + 1,
                         values[i],

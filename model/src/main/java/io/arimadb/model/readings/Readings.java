@@ -2,35 +2,58 @@ package io.arimadb.model.readings;
 
 import com.google.common.math.LongMath;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The non-NULL readings of a chunk or a whole series, sorted by key. Only the first {@code count} elements are used, and
  * the arrays are never changed.
  */
 public record Readings(long[] keys, double[] values, int count) {
-    /** The values that a fit sees. */
-    public record Series(double[] values, long gapCount, long lastKey, long keyStep) {}
+    /**
+     * The values that a fit sees.
+     *
+     * @param keys for each value, its reading's time, or for a filled row the time of the reading that ends its gap
+     */
+    public record Series(long[] keys, double[] values, SeriesPlan plan) {
+        public long gapCount() {
+            return plan.statistics().gaps().count();
+        }
+    }
 
     /** Readings with distinct times, and the statistics of the rows that they came from. */
     public record Selection(Readings readings, ReadingStatistics statistics) {}
 
-    /** Applies all row options to a whole series, or throws {@code INVALID_SERIES}. */
+    /** As {@link #toSeries(RowOptions, SeriesColumns)} for a table that has only integer keys and values. */
     public Series toSeries(RowOptions options, LongFunction<String> keyFormatter) {
+        return toSeries(options, new SeriesColumns(SeriesColumns.KeyType.INTEGER, keyFormatter, List.of()));
+    }
+
+    /** Applies all row options to a whole series, or throws {@code INVALID_SERIES}. */
+    public Series toSeries(RowOptions options, SeriesColumns columns) {
         Selection selection = select(options.firstKey(), options.lastKey(), options.onDuplicate());
-        ReadingStatistics statistics = selection.statistics;
-        statistics.check(options.onDuplicate(), keyFormatter);
-        Readings selected = selection.readings;
-        Gaps gaps = selected.findGaps(statistics.getKeyStep());
-        gaps.check(options.onGap(), statistics, keyFormatter);
-        return new Series(
-                options.onGap() == OnGap.INTERPOLATE
-                        ? selected.interpolateGaps(statistics.getKeyStep(), null).values
-                        : Arrays.copyOf(selected.values, selected.count),
-                gaps.occurrences().count(),
-                statistics.last().key(),
-                statistics.getKeyStep());
+        selection.statistics.check(options.onDuplicate(), columns);
+        Readings rows = selection.readings;
+        KeySample sample = new KeySample(KeySample.chooseWindows(rows.count).stream()
+                .map(window -> Arrays.copyOfRange(
+                        rows.keys, (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
+                .toList());
+        SeriesPlan plan =
+                SeriesPlan.create(selection.statistics, sample, options.onGap(), columns, null, (grid, fill) -> {
+                    GridSelection onGrid = new GridSelection(grid, null, null);
+                    return onGrid.isComplete(selection.statistics)
+                            ? GridStatistics.createComplete(selection.statistics)
+                            : onGrid.describeRows(rows, fill);
+                });
+        Readings kept = plan.statistics().getOmittedCount() == 0
+                ? rows
+                : new GridSelection(plan.grid(), null, null).selectReadings(rows);
+        Readings filled =
+                plan.statistics().filledCount() == 0 ? kept : plan.fill().fillGaps(kept, plan.grid(), null);
+        return filled.count == filled.keys.length
+                ? new Series(filled.keys, filled.values, plan)
+                : new Series(
+                        Arrays.copyOf(filled.keys, filled.count), Arrays.copyOf(filled.values, filled.count), plan);
     }
 
     /** Keeps one reading for each time in an inclusive range. The result does not depend on the order of duplicates. */
@@ -71,7 +94,6 @@ public record Readings(long[] keys, double[] values, int count) {
         }
         Occurrences duplicates = Occurrences.NONE;
         long minimumStep = Long.MAX_VALUE;
-        long minimumStepKey = keys[0];
         long maximumStep = 0;
         int keyCount = 1;
         int runStart = 0;
@@ -81,55 +103,13 @@ public record Readings(long[] keys, double[] values, int count) {
                 duplicates = i == runStart + 1 ? duplicates.add(keys[i]) : duplicates;
                 continue;
             }
-            if (step < minimumStep) {
-                minimumStep = step;
-                minimumStepKey = keys[i - 1];
-            }
+            minimumStep = Math.min(minimumStep, step);
             maximumStep = Math.max(maximumStep, step);
             keyCount++;
             runStart = i;
         }
         Reading last = new Reading(keys[runStart], resolveDuplicates(runStart, count, onDuplicate));
-        return new ReadingStatistics(
-                keyCount, keys[0], last, minimumStep, minimumStepKey, maximumStep, duplicates, nonFiniteValues);
-    }
-
-    public Gaps findGaps(long keyStep) {
-        Gaps gaps = Gaps.NONE;
-        for (int i = 1; i < count; i++) {
-            gaps = gaps.append(Gaps.findBetween(keys[i - 1], keys[i], keyStep));
-        }
-        return gaps;
-    }
-
-    /**
-     * Returns these readings with every gap filled linearly. The times must be distinct.
-     *
-     * @param previous the reading before these; the gap that follows it is filled too
-     */
-    public Readings interpolateGaps(long keyStep, @Nullable Reading previous) {
-        if (count == 0) {
-            return this;
-        }
-        long previousKey = previous == null ? keys[0] : previous.key();
-        double previousValue = previous == null ? values[0] : previous.value();
-        Gaps gaps = Gaps.findBetween(previousKey, keys[0], keyStep).append(findGaps(keyStep));
-        long[] filledKeys = new long[Math.toIntExact(count + gaps.missingCount())];
-        double[] filledValues = new double[filledKeys.length];
-        int filledCount = 0;
-        for (int i = 0; i < count; i++) {
-            long distance = getDistance(previousKey, keys[i]);
-            long stepCount = Gaps.countMissing(distance, keyStep) + 1;
-            for (long step = 1; step < stepCount; step++) {
-                filledKeys[filledCount] = previousKey + distance / stepCount * step;
-                filledValues[filledCount++] = previousValue + (values[i] - previousValue) * step / stepCount;
-            }
-            previousKey = keys[i];
-            previousValue = values[i];
-            filledKeys[filledCount] = previousKey;
-            filledValues[filledCount++] = previousValue;
-        }
-        return new Readings(filledKeys, filledValues, filledCount);
+        return new ReadingStatistics(keyCount, keys[0], last, minimumStep, maximumStep, duplicates, nonFiniteValues);
     }
 
     static long getDistance(long key, long nextKey) {

@@ -1,5 +1,7 @@
 package io.arimadb.model.series;
 
+import io.arimadb.model.diagnostics.GapProducts;
+import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.ChunkEvaluation;
 import io.arimadb.model.kernel.KernelKind;
 import io.arimadb.model.summary.ResidualTasks;
@@ -25,6 +27,12 @@ public final class ChunkOperations {
     /** Sums the lagged products of the residuals. */
     public static final int RESIDUAL_SUMMARY = 5;
 
+    /** Outputs the residuals of a chunk whose missing readings are NaN. */
+    public static final int GAP_RESIDUALS = 30;
+
+    /** Sums the lagged products of a chunk whose missing readings are NaN. */
+    public static final int GAP_PRODUCTS = 31;
+
     private ChunkOperations() {}
 
     /** Returns one result per element of {@code inputs}, computed on the calling thread. */
@@ -48,6 +56,8 @@ public final class ChunkOperations {
             case SUMMARIZE -> SummaryTask.execute(values, input);
             case RESIDUAL_RANGE -> ResidualTasks.executeRange(values, input);
             case RESIDUAL_SUMMARY -> ResidualTasks.executeSummary(values, input);
+            case GAP_RESIDUALS -> GapResiduals.execute(values, input);
+            case GAP_PRODUCTS -> GapProducts.execute(values, input);
             default -> throw new IllegalArgumentException("unknown chunk operation " + operation);
         };
     }

@@ -4,6 +4,7 @@ import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.applyFactor;
 import static io.arimadb.model.TestSeries.integrateValues;
 import static io.arimadb.model.TestSeries.simulateAr1;
+import static io.arimadb.model.readings.TestReadings.toTimedSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -11,7 +12,6 @@ import static org.assertj.core.api.Assertions.within;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.TestSeries;
-import io.arimadb.model.series.LocalSeries;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,18 +35,21 @@ class ForecastTest {
     void forecastFromNewerRowsContinuesTheStoredState(int chunkCount) {
         double[] values = applyFactor(simulateAr1(4000, 1), 12, 1, -0.98);
         FittedModel model = fitSequential(Arrays.copyOf(values, 3000), "(1,0,1)(0,1,1)[12]");
-        ForecastState state = new ForecastState(model, model.lastValues(), model.lastResiduals());
-        state.consumeValues(Arrays.copyOfRange(values, 3000, 4000));
-        List<ForecastStep> steps = Forecaster.forecastFromEnd(model, LocalSeries.of(values, chunkCount), 30, 0.9);
+        ModelEquation equation = ModelEquation.of(model);
+        KalmanFilter filter =
+                KalmanFilter.resume(equation, new ForecastState(model.lastValues(), model.lastResiduals()));
+        Arrays.stream(values, 3000, 4000).forEach(filter::consumeValue);
+
+        List<ForecastStep> steps = Forecaster.forecastFromEnd(model, toTimedSeries(values, chunkCount), 30, 0.9);
         assertThat(steps.stream().mapToDouble(ForecastStep::forecast).toArray())
-                .containsExactly(state.predictValues(30), within(1e-9));
+                .containsExactly(filter.getState(30).predictValues(equation, 30), within(1e-9));
     }
 
     @Test
     void backtestScoresEveryStepFromEachOrigin() {
         double[] values = {1, 2, 4, 8, 10, 0, 5, 20};
         FittedModel model = fitSequential(Arrays.copyOf(values, 4), "(0,1,0)");
-        BacktestResult result = new Backtest(2, 2, 0.95, 0).run(model, LocalSeries.of(values, 3), 4);
+        BacktestResult result = new Backtest(2, 2, 0.95, 0).run(model, toTimedSeries(values, 3), 4);
         // The model forecasts 8, 8, 0, 0 with half-widths 5.2 and 7.3; the naive forecast is 4, 8, 10, 0.
         assertThat(result.model().mae()).isEqualTo((2 + 8 + 5 + 20) / 4.0);
         assertThat(result.model().rmse()).isEqualTo(Math.sqrt((4 + 64 + 25 + 400) / 4.0));
@@ -60,7 +63,7 @@ class ForecastTest {
         double[] values = integrateValues(simulateAr1(700_000, 2));
         FittedModel model = fitSequential(Arrays.copyOf(values, 100_000), "(1,1,1)");
         assertThat(new Backtest(6, 100_000, 0.8, 0)
-                        .run(model, LocalSeries.of(values, 5), 100_000)
+                        .run(model, toTimedSeries(values, 5), 100_000)
                         .coverage())
                 .isCloseTo(0.8, within(0.01));
     }
@@ -73,7 +76,7 @@ class ForecastTest {
         int fittedCount = values.length - 48 * originCount;
         FittedModel model = fitSequential(Arrays.copyOf(values, fittedCount), "(2,0,1)(1,0,1)[48](0,1,1)[336]");
         BacktestResult result =
-                new Backtest(48, originCount, 0.95, 0).run(model, LocalSeries.of(values, 20), fittedCount);
+                new Backtest(48, originCount, 0.95, 0).run(model, toTimedSeries(values, 20), fittedCount);
         assertThat(result.model().mape()).isLessThanOrEqualTo(maxMape);
         assertThat(result.naive().mape()).isCloseTo(naiveMape, within(0.05));
     }
@@ -86,10 +89,10 @@ class ForecastTest {
         assertThatThrownBy(() -> Forecaster.forecast(model, Integer.MAX_VALUE, 0.9))
                 .hasMessageContaining("to 100000");
         assertThatThrownBy(() -> Forecaster.forecast(model, 1, 95)).hasMessageContaining("level is 95");
-        assertThatThrownBy(() -> Forecaster.forecastFromEnd(model, LocalSeries.of(new double[2], 1), 1, 0.9))
+        assertThatThrownBy(() -> Forecaster.forecastFromEnd(model, toTimedSeries(new double[2], 1), 1, 0.9))
                 .hasMessageContaining("too few rows");
         assertThatThrownBy(() -> new Backtest(48, Integer.MAX_VALUE, 0.9, 0)).hasMessageContaining("origin_count");
-        assertThatThrownBy(() -> new Backtest(5, 3, 0.9, 0).run(model, LocalSeries.of(values, 1), 90))
+        assertThatThrownBy(() -> new Backtest(5, 3, 0.9, 0).run(model, toTimedSeries(values, 1), 90))
                 .hasMessageContaining("needs 15 rows after the fit's range, but there are 10");
     }
 }

@@ -3,6 +3,7 @@ package io.arimadb.model.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReadingsTest {
@@ -16,7 +17,8 @@ class ReadingsTest {
         assertThat(toSeries(IRREGULAR, OnDuplicate.MIN, OnGap.IGNORE).values()).containsExactly(1, 1, 9, 7, 5);
         Readings.Series series = toSeries(IRREGULAR, OnDuplicate.MAX, OnGap.IGNORE);
         assertThat(series.values()).containsExactly(1, 6, 9, 7, 5);
-        assertThat(series).extracting("gapCount", "lastKey", "keyStep").containsExactly(2L, 80L, 10L);
+        assertThat(series.gapCount()).isEqualTo(2);
+        assertThat(series.plan().grid().getKeyAfter(80, 1)).isEqualTo(90);
     }
 
     @Test
@@ -39,8 +41,9 @@ class ReadingsTest {
     @Test
     void monthsOfUnequalLengthAreNotGaps() {
         var monthly = new Readings(new long[] {0, 31, 59, 90, 151}, new double[] {1, 2, 3, 4, 6}, 5);
-        assertThat(toSeries(monthly, OnDuplicate.ERROR, OnGap.INTERPOLATE).values())
-                .containsExactly(1, 2, 3, 4, 5, 6);
+        var options = new RowOptions(0, 151, OnDuplicate.ERROR, OnGap.INTERPOLATE);
+        var columns = new SeriesColumns(SeriesColumns.KeyType.DATE, Long::toString, List.of());
+        assertThat(monthly.toSeries(options, columns).values()).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
     @Test

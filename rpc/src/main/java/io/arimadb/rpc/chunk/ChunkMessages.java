@@ -2,7 +2,6 @@ package io.arimadb.rpc.chunk;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.arimadb.model.readings.Gaps;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
@@ -79,22 +78,19 @@ public final class ChunkMessages {
                 .build();
     }
 
-    public static ChunkDescription toMessage(ReadingStatistics statistics, Gaps gaps) {
+    public static ChunkDescription toMessage(ReadingStatistics statistics) {
         return ChunkDescription.newBuilder()
                 .setKeyCount(statistics.keyCount())
                 .setFirstKey(statistics.firstKey())
                 .setLast(toMessage(statistics.last()))
                 .setMinimumStep(statistics.minimumStep())
-                .setMinimumStepKey(statistics.minimumStepKey())
                 .setMaximumStep(statistics.maximumStep())
                 .setDuplicates(toMessage(statistics.duplicates()))
                 .setNonFiniteValues(toMessage(statistics.nonFiniteValues()))
-                .setGaps(toMessage(gaps.occurrences()))
-                .setMissingCount(gaps.missingCount())
                 .build();
     }
 
-    private static OccurrencesMessage toMessage(Occurrences occurrences) {
+    static OccurrencesMessage toMessage(Occurrences occurrences) {
         return OccurrencesMessage.newBuilder()
                 .setCount(occurrences.count())
                 .setFirstKey(occurrences.firstKey())
@@ -116,17 +112,12 @@ public final class ChunkMessages {
                 message.getFirstKey(),
                 toReading(message.getLast()),
                 message.getMinimumStep(),
-                message.getMinimumStepKey(),
                 message.getMaximumStep(),
                 toOccurrences(message.getDuplicates()),
                 toOccurrences(message.getNonFiniteValues()));
     }
 
-    public static Gaps toGaps(ChunkDescription message) {
-        return new Gaps(toOccurrences(message.getGaps()), message.getMissingCount());
-    }
-
-    private static Occurrences toOccurrences(OccurrencesMessage message) {
+    static Occurrences toOccurrences(OccurrencesMessage message) {
         return new Occurrences(message.getCount(), message.getFirstKey());
     }
 }

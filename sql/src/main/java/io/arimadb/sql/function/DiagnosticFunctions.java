@@ -40,7 +40,8 @@ final class DiagnosticFunctions {
                                     call,
                                     call.findArgument("differencing", String.class)
                                             .orElse("(0,0,0)")),
-                            getMaxLag(call)));
+                            getMaxLag(call),
+                            call.scope().getContext()::sendNotice));
 
     static final SqlFunction<CorrelogramLag> RESIDUAL_ACF = new SqlFunction<>(
             "arima_residual_acf",

@@ -66,7 +66,8 @@ final class ForecastFunctions {
                     .withColumn(
                             "naive_rmse",
                             PgType.FLOAT8,
-                            result -> result.naive().rmse()),
+                            result -> result.naive().rmse())
+                    .withColumn("reading_count", PgType.INT4, BacktestResult::readingCount),
             call -> List.of(call.scope()
                     .getFits()
                     .runBacktest(
@@ -76,7 +77,8 @@ final class ForecastFunctions {
                                     call.getArgument("origin_count", Integer.class),
                                     getLevel(call),
                                     call.findArgument("naive_period", Integer.class)
-                                            .orElse(0)))));
+                                            .orElse(0)),
+                            call.scope().getContext()::sendNotice)));
 
     record ForecastRow(ForecastStep step, PgType timeType, Object time, ZoneId timeZone) {
         Object castTime(PgType columnType) {
@@ -122,7 +124,8 @@ final class ForecastFunctions {
                         getFitId(call),
                         call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
                         getLevel(call),
-                        call.findArgument("from_newest_rows", Boolean.class).orElse(false));
+                        call.findArgument("from_newest_rows", Boolean.class).orElse(false),
+                        call.scope().getContext()::sendNotice);
         ColumnVector times = new ColumnVector(forecast.timeColumnType());
         forecast.steps().forEach(step -> times.appendLong(forecast.getKey(step)));
         return forecast.steps().stream()

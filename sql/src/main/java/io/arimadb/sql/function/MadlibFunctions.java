@@ -88,7 +88,12 @@ final class MadlibFunctions {
         String outputTable = getOutputName(call, "");
         long fitId = readFitId(scope.getTables(), MadlibArguments.getIdentifier(call, "model_table"));
         Forecast forecast = scope.getFits()
-                .forecast(fitId, call.getArgument("steps_ahead", Integer.class), ForecastFunctions.DEFAULT_LEVEL, true);
+                .forecast(
+                        fitId,
+                        call.getArgument("steps_ahead", Integer.class),
+                        ForecastFunctions.DEFAULT_LEVEL,
+                        true,
+                        scope.getContext()::sendNotice);
         RowType<ForecastStep> columns = new RowType<ForecastStep>()
                 .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
                 .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);
@@ -138,9 +143,15 @@ final class MadlibFunctions {
     private static RowType<FitRow> createSummaryColumns(FittedModel model, String timeColumn) {
         Order.Factor order = model.order().factors().getFirst();
         return new RowType<FitRow>()
-                .withColumn("input_table", PgType.TEXT, fit -> fit.request().tableName())
+                .withColumn(
+                        "input_table",
+                        PgType.TEXT,
+                        fit -> fit.request().series().tableName())
                 .withColumn("timestamp_col", PgType.TEXT, _ -> timeColumn)
-                .withColumn("timeseries_col", PgType.TEXT, fit -> fit.request().valueColumn())
+                .withColumn(
+                        "timeseries_col",
+                        PgType.TEXT,
+                        fit -> fit.request().series().valueColumn())
                 .withColumn("non_seasonal_orders", PgType.INT4_ARRAY, _ -> List.of(order.p(), order.d(), order.q()))
                 .withColumn("include_mean", PgType.BOOL, _ -> model.hasMean())
                 .withColumn("residual_variance", PgType.FLOAT8, _ -> model.getResidualVariance())

@@ -8,6 +8,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
@@ -56,14 +57,15 @@ final class SearchArguments {
         FitOptions defaults = FitOptions.DEFAULT;
         return new SearchRequest(
                 call.scope().getContext().getUser(),
-                call.getArgument("source_table", String.class),
-                call.getArgument("value_column", String.class),
+                new SeriesKey(
+                        call.getArgument("source_table", String.class),
+                        call.getArgument("value_column", String.class),
+                        getKeyRange(call),
+                        call.findEnum("on_duplicate", OnDuplicate.class).orElse(OnDuplicate.ERROR),
+                        call.findEnum("on_gap", OnGap.class).orElse(null)),
                 orders,
                 call.findArgument("request_id", String.class).orElse(null),
                 call.findArgument("chunk_rows", Long.class).orElse((long) SearchRequest.DEFAULT_CHUNK_ROWS),
-                getKeyRange(call),
-                call.findEnum("on_duplicate", OnDuplicate.class).orElse(OnDuplicate.ERROR),
-                call.findEnum("on_gap", OnGap.class).orElse(null),
                 defaults.withIncludeMean(
                                 call.findArgument("include_mean", Boolean.class).orElse(null))
                         .withInitialValues(call.findEnum("initial_values", FitOptions.InitialValues.class)

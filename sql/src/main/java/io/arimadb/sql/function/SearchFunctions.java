@@ -15,10 +15,10 @@ import java.util.function.BiFunction;
 
 /** The functions that start, await, cancel and delete an order search. Each returns its rows of {@code arima_fits}. */
 final class SearchFunctions {
-    static final SqlFunction<FitRow> FIT = createSubmittingFunction("arima_fit", SearchFunctions::waitForSearch);
+    static final SqlFunction<FitRow> FIT = createSubmittingFunction("arima_fit", SearchFunctions::waitAndReport);
     static final SqlFunction<FitRow> SUBMIT = createSubmittingFunction(
             "arima_submit", (scope, searchId) -> scope.getFits().getSearchFits(searchId));
-    static final SqlFunction<FitRow> WAIT = createSearchFunction("arima_wait", SearchFunctions::waitForSearch);
+    static final SqlFunction<FitRow> WAIT = createSearchFunction("arima_wait", SearchFunctions::waitAndReport);
 
     static final SqlFunction<FitRow> CANCEL = createSearchFunction("arima_cancel", (scope, searchId) -> {
         scope.getFits().cancelSearch(scope.getContext().getUser(), searchId);
@@ -52,11 +52,11 @@ final class SearchFunctions {
 
     static long submitSearch(StatementScope scope, SearchRequest request) {
         // A fit reads only committed rows. Silently omitting the session's own writes would look like a wrong model.
-        if (scope.getContext().getTransaction().hasWritten(request.tableName())) {
+        if (scope.getContext().getTransaction().hasWritten(request.series().tableName())) {
             throw new ArimadbException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION,
                     "this transaction has changed table \"%s\", but a fit reads only committed rows; COMMIT first"
-                            .formatted(request.tableName()));
+                            .formatted(request.series().tableName()));
         }
         return scope.getFits().submitSearch(request);
     }
@@ -74,6 +74,16 @@ final class SearchFunctions {
             }
             throw e;
         }
+    }
+
+    /** Warns of what a query such as {@code WHERE rank = 1} would hide. */
+    private static List<FitRow> waitAndReport(StatementScope scope, long searchId) {
+        List<FitRow> fits = waitForSearch(scope, searchId);
+        SearchMessages.describeSearch(fits.stream()
+                        .map(fit -> new SearchMessages.Fit(fit.order().toString(), fit.error(), fit.getWarning()))
+                        .toList())
+                .forEach(scope.getContext()::sendNotice);
+        return fits;
     }
 
     private static String describeProgress(long searchId, List<FitRow> fits) {

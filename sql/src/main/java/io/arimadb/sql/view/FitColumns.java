@@ -18,7 +18,8 @@ public final class FitColumns {
             .withColumn("fit_id", PgType.INT8, FitRow::fitId)
             .withColumn("search_id", PgType.INT8, FitRow::searchId)
             .withColumn("owner", PgType.TEXT, fit -> fit.request().owner())
-            .withColumn("source_table", PgType.TEXT, fit -> fit.request().tableName())
+            .withColumn(
+                    "source_table", PgType.TEXT, fit -> fit.request().series().tableName())
             .withColumn("model", PgType.TEXT, fit -> fit.order().toString())
             .withColumn(
                     "p", PgType.INT4, fit -> fit.order().factors().getFirst().p())
@@ -31,7 +32,8 @@ public final class FitColumns {
             .withColumn("error", PgType.TEXT, FitRow::error)
             .withColumn("snapshot_version", PgType.INT8, FitRow::snapshotVersion)
             .withColumn("row_count", PgType.INT8, fromModel(FittedModel::rowCount))
-            .withColumn("gap_count", PgType.INT8, fromResult(FitResult::gapCount))
+            .withColumn(
+                    "gap_count", PgType.INT8, fromResult(result -> result.rows().gapCount()))
             .withColumn("ar_params", PgType.FLOAT8_ARRAY, fromModel(model -> model.getArCoefficients(0)))
             .withColumn("ma_params", PgType.FLOAT8_ARRAY, fromModel(model -> model.getMaCoefficients(0)))
             .withColumn("mean", PgType.FLOAT8, fromModel(model -> model.hasMean() ? model.getMean() : null))
@@ -63,21 +65,25 @@ public final class FitColumns {
                     "seasonal_ar_std_errors", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getArStandardErrors))
             .withColumn(
                     "seasonal_ma_std_errors", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getMaStandardErrors))
-            .withColumn("value_column", PgType.TEXT, fit -> fit.request().valueColumn())
+            .withColumn(
+                    "value_column", PgType.TEXT, fit -> fit.request().series().valueColumn())
             .withColumn(
                     "time_from",
                     PgType.TEXT,
-                    fit -> formatBound(fit, fit.request().keyRange().firstKey()))
+                    fit -> formatBound(fit, fit.request().series().keyRange().firstKey()))
             .withColumn(
                     "time_to",
                     PgType.TEXT,
-                    fit -> formatBound(fit, fit.request().keyRange().lastKey()))
-            .withColumn("on_duplicate", PgType.TEXT, fit -> fit.request().onDuplicate())
+                    fit -> formatBound(fit, fit.request().series().keyRange().lastKey()))
             .withColumn(
-                    "on_gap",
+                    "on_duplicate", PgType.TEXT, fit -> fit.request().series().onDuplicate())
+            .withColumn("on_gap", PgType.TEXT, FitRow::getOnGap)
+            .withColumn("request_id", PgType.TEXT, fit -> fit.request().requestId())
+            .withColumn(
+                    "time_interval",
                     PgType.TEXT,
-                    fit -> fit.request().getRowOptions(fit.order()).onGap())
-            .withColumn("request_id", PgType.TEXT, fit -> fit.request().requestId());
+                    fromResult(result -> result.rows().interval()))
+            .withColumn("warning", PgType.TEXT, FitRow::getWarning);
 
     private FitColumns() {}
 

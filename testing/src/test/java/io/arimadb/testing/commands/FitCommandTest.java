@@ -13,8 +13,12 @@ import java.awt.image.BufferedImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,9 +78,12 @@ class FitCommandTest {
     @ParameterizedTest
     @ValueSource(strings = {"--json", "--sequential"})
     void failedSearchNamesCauseAndExitsWithError(String option) throws IOException {
-        Programs.Result result = runCommand(FIT + "--orders (1,0,0) " + option);
+        Programs.Result result = runCommand(FIT + "--orders (0..1,0,0..1) " + option);
         assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.stderr()).contains("duplicate", "2024-01-10 00:00:00");
+        assertThat(result.stderr())
+                .containsOnlyOnce("duplicate time 2024-01-10 00:00:00")
+                .contains("--on-duplicate mean, min or max")
+                .doesNotContain("on_duplicate");
     }
 
     @Test
@@ -99,6 +106,38 @@ class FitCommandTest {
                 .filter(color -> color.getBlue() > color.getRed())
                 .count();
         assertThat(bluePixelCount).as("height of the interval").isGreaterThan(image.getHeight() / 4);
+    }
+
+    @Test
+    void forecastUsesTheCallersOwnSearchAndContinuesTheCalendar() throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE fit_monthly (month date, energy float8, celsius float8)");
+            for (int month = 0; month < 24; month++) {
+                statement.execute("INSERT INTO fit_monthly VALUES ('%s', %d, %d)"
+                        .formatted(
+                                YearMonth.of(2030, 1).plusMonths(month).atEndOfMonth(),
+                                4000 + month * month % 7,
+                                month % 5));
+            }
+            statement.execute("CREATE USER fit_colleague PASSWORD 'a long initial password'");
+        }
+        runCommand("fit --table fit_monthly --value-column energy --orders (1,0,0)")
+                .checkSuccess();
+        try (Connection connection = ProcessCluster.getShared().connect("fit_colleague", "a long initial password");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SELECT * FROM arima_fit('fit_monthly', 'celsius', '(0,0,1)')");
+        }
+
+        Programs.Result result = runCommand("forecast --table fit_monthly --steps 3 --json");
+
+        assertThat(result.stderr()).contains("column \"energy\"", "ARIMA(1,0,0)");
+        assertThat(Arimadb.parseRows(result))
+                .extracting(step -> step.get("time").getAsString())
+                .containsExactly("2032-01-31", "2032-02-29", "2032-03-31");
+        assertThat(runCommand("forecast --table fit_monthly --value-column celsius")
+                        .stderr())
+                .contains("no complete fit", "by user \"fit_colleague\" with --fit-id");
     }
 
     private static Programs.Result runCommand(String command, Object... arguments) throws IOException {

@@ -77,12 +77,33 @@ class RealSeriesTest {
         String storedFit = " FROM arima_fits WHERE fit_id = " + fitId;
         assertThat(queryText("SELECT status, row_count, gap_count" + storedFit)).isEqualTo("complete|121296|27");
         assertThat(queryText("SELECT row_count FROM arima_residuals(" + fitId + ", 'aep_residuals')"))
-                .isEqualTo("121296");
-        // The first 24 rows are differenced away, and the next 2 serve only as lags.
+                .isEqualTo("121269");
+        // The first 24 rows are differenced away, and the next 2 serve only as lags. The fit's own residuals include
+        // the errors of its interpolation.
         assertThat(Double.parseDouble(
                         queryText("SELECT sum(residual * residual) / (count(*) - 26) FROM aep_residuals")))
-                .isCloseTo(
-                        Double.parseDouble(queryText("SELECT residual_variance" + storedFit)), withinPercentage(1e-6));
+                .isCloseTo(Double.parseDouble(queryText("SELECT residual_variance" + storedFit)), withinPercentage(1));
+    }
+
+    @Test
+    void gapsAreNotSteps() {
+        queryText(
+                "CREATE TABLE gap_victoria (time timestamptz, demand float8, celsius real, day date, holiday boolean)");
+        queryText("\\copy gap_victoria FROM '" + getFile("vic_elec") + "' csv header");
+        queryText("CREATE TABLE gap_twentieth AS SELECT time, CASE WHEN row_number() OVER (ORDER BY time) % 20 <> 0"
+                + " THEN demand END AS demand FROM gap_victoria");
+        queryText("CREATE TABLE gap_taylor (time timestamp, demand float8)");
+        queryText("\\copy gap_taylor FROM '" + getFile("taylor") + "' csv header");
+        queryText("CREATE TABLE gap_morning AS SELECT * FROM gap_taylor"
+                + " WHERE time < '2000-08-22 06:00' OR time = '2000-08-22 08:00'");
+        String fitId =
+                queryText("SELECT fit_id FROM arima_fit('gap_morning', 'demand', '(0..3,1,0..2)') WHERE rank = 1");
+
+        assertThat(Double.parseDouble(
+                        queryText("SELECT acf FROM arima_acf('gap_twentieth', 'demand', 336) WHERE lag = 336")))
+                .isBetween(0.77, 0.79);
+        assertThat(Double.parseDouble(queryText("SELECT max(forecast) FROM arima_forecast(" + fitId + ", 6)")))
+                .isBetween(35_000.0, 42_000.0);
     }
 
     private static List<Double> getEstimates(JsonObject fit) {

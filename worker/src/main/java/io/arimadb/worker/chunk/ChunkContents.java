@@ -1,7 +1,6 @@
 package io.arimadb.worker.chunk;
 
 import com.google.protobuf.ByteString;
-import io.arimadb.model.readings.Gaps;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
@@ -48,7 +47,6 @@ final class ChunkContents implements AutoCloseable {
                 grid.firstKey(),
                 last,
                 grid.keyStep(),
-                grid.firstKey(),
                 grid.keyStep(),
                 Occurrences.NONE,
                 Occurrences.NONE);
@@ -58,8 +56,8 @@ final class ChunkContents implements AutoCloseable {
     private static ChunkContents create(
             MemoryPool pool, double[] values, int rowCount, ByteWriter packedKeys, ReadingStatistics statistics) {
         long keyOffset = ChunkValues.getByteSize(rowCount);
-        ChunkContents contents = new ChunkContents(
-                pool, keyOffset + packedKeys.size(), rowCount, ChunkMessages.toMessage(statistics, Gaps.NONE));
+        ChunkContents contents =
+                new ChunkContents(pool, keyOffset + packedKeys.size(), rowCount, ChunkMessages.toMessage(statistics));
         ChunkValues.write(values, rowCount, contents.values.getSegment());
         MemorySegment.copy(
                 packedKeys.getBytes(), 0, contents.memory, ValueLayout.JAVA_BYTE, keyOffset, packedKeys.size());
@@ -94,12 +92,16 @@ final class ChunkContents implements AutoCloseable {
     }
 
     Readings toReadings() {
+        return new Readings(decodeKeys(), values.readValues(0, values.getRowCount()), values.getRowCount());
+    }
+
+    long[] decodeKeys() {
         int rowCount = values.getRowCount();
         ByteReader packedKeys =
                 new ByteReader(memory.asSlice(ChunkValues.getByteSize(rowCount)).toArray(ValueLayout.JAVA_BYTE));
         long[] keys = new long[rowCount];
         new LongCodec().decode(packedKeys, keys, 0, rowCount);
-        return new Readings(keys, values.readValues(0, rowCount), rowCount);
+        return keys;
     }
 
     @Override

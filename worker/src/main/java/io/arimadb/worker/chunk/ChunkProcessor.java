@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.primitives.Longs;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
@@ -7,9 +8,9 @@ import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.MergeTree;
-import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PassInput;
@@ -88,19 +89,18 @@ final class ChunkProcessor {
                 result.setValues(ChunkMessages.encodeDoubles(chunk.getValues()
                         .readValues(
                                 item.getRead().getFirstIndex(), item.getRead().getCount())));
+            } else if (item.hasReadKeys()) {
+                int firstIndex = item.getReadKeys().getFirstIndex();
+                result.addAllKeys(Longs.asList(chunk.decodeKeys())
+                        .subList(firstIndex, firstIndex + item.getReadKeys().getCount()));
+            } else if (item.hasScanGrid()) {
+                result.setGridStatistics(GridMessages.toMessage(GridMessages.toSelection(item.getScanGrid())
+                        .describeRows(chunk.toReadings(), GridMessages.toFill(item.getScanGrid()))));
             } else {
-                result.setDescription(describeChunk(chunk, item.getDescribeKeyStep()));
+                result.setDescription(chunk.getDescription());
             }
             return result.build();
         });
-    }
-
-    private static ChunkDescription describeChunk(ChunkContents chunk, long keyStep) {
-        return keyStep == 0
-                ? chunk.getDescription()
-                : ChunkMessages.toMessage(
-                        ChunkMessages.toStatistics(chunk.getDescription()),
-                        chunk.toReadings().findGaps(keyStep));
     }
 
     private <T> Optional<T> runTasks(int position, BiFunction<ChunkContents, MergeNode, T> finisher) {
@@ -168,7 +168,7 @@ final class ChunkProcessor {
                         position,
                         (chunk, node) -> toBatches(
                                 keyType,
-                                chunk.toReadings().keys(),
+                                chunk.decodeKeys(),
                                 node.results().getFirst().chunkOutputs().getFirst())));
         return outputs.map(batches -> {
             ChunkItemResult.Builder result = ChunkItemResult.newBuilder().setIndex(item.getIndex());
@@ -180,10 +180,14 @@ final class ChunkProcessor {
         });
     }
 
+    /** A NaN stands for a missing reading, which gets no row. The last value is never one. */
     private static List<RowBatch> toBatches(ColumnType keyType, long[] keys, double[] values) {
         List<RowBatch> batches = new ArrayList<>();
         RowBatch.Builder builder = RowBatch.builder(List.of(keyType, ColumnType.DOUBLE_PRECISION));
         for (int i = 0; i < keys.length; i++) {
+            if (Double.isNaN(values[i])) {
+                continue;
+            }
             builder.appendLong(0, keys[i]);
             builder.appendDouble(1, values[i]);
             builder.endRow();

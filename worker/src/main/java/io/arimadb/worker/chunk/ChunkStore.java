@@ -1,9 +1,11 @@
 package io.arimadb.worker.chunk;
 
 import io.arimadb.common.BackgroundLoop;
+import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
@@ -158,10 +160,13 @@ public final class ChunkStore implements AutoCloseable {
                         options.getRange().getLastKey(),
                         OnDuplicate.valueOf(options.getOnDuplicate()));
         Readings readings = selection.readings();
-        if (options.getInterpolationStep() != 0) {
-            readings = readings.interpolateGaps(
-                    options.getInterpolationStep(),
-                    options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null);
+        if (options.hasPlacement()) {
+            GridSelection onGrid = GridMessages.toSelection(options.getPlacement());
+            readings = GridMessages.toFill(options.getPlacement())
+                    .fillGaps(
+                            onGrid.selectReadings(readings),
+                            onGrid.grid(),
+                            options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null);
         }
         return ChunkContents.fromReadings(pool, readings, selection.statistics());
     }

@@ -1,0 +1,47 @@
+package io.arimadb.coordinator.layout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.model.Order;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.RowOptions;
+import io.arimadb.storage.KeyRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names a series: one column of a table against its time column, under some row options. In one snapshot of the table,
+ * equal keys with a gap policy select the same values.
+ *
+ * @param onGap null for each order's default, which {@link #resolveFor} chooses
+ */
+public record SeriesKey(
+        String tableName,
+        String valueColumn,
+        KeyRange keyRange,
+        OnDuplicate onDuplicate,
+        @Nullable OnGap onGap) {
+
+    /** Names a whole column with the default options. */
+    public static SeriesKey of(String tableName, String valueColumn) {
+        return new SeriesKey(tableName, valueColumn, KeyRange.ALL, OnDuplicate.ERROR, null);
+    }
+
+    /** Returns the series that {@code order} is fitted on. A gap shifts the season, so a seasonal order refuses it. */
+    public SeriesKey resolveFor(Order order) {
+        return onGap != null ? this : withOnGap(order.isSeasonal() ? OnGap.ERROR : OnGap.BRIDGE);
+    }
+
+    public SeriesKey withOnGap(OnGap policy) {
+        return new SeriesKey(tableName, valueColumn, keyRange, onDuplicate, policy);
+    }
+
+    public SeriesKey withLastKey(long lastKey) {
+        return new SeriesKey(tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap);
+    }
+
+    /** The gap policy must be resolved. */
+    public RowOptions toRowOptions() {
+        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap));
+    }
+}

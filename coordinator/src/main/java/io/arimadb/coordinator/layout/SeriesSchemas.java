@@ -1,0 +1,29 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.SeriesColumns.KeyType;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.util.stream.IntStream;
+
+/** Describes a table to the model module, which does not know the storage types. */
+public final class SeriesSchemas {
+    private static final int MAX_LABEL_COLUMN_COUNT = 8;
+
+    private SeriesSchemas() {}
+
+    public static SeriesColumns describeColumns(TableSchema schema, int valueColumnIndex) {
+        ColumnType timeType = schema.getTimeColumn().type();
+        return new SeriesColumns(
+                timeType.isInteger() ? KeyType.INTEGER : KeyType.valueOf(timeType.name()),
+                timeType::formatKey,
+                IntStream.range(0, schema.columns().size())
+                        .filter(index -> index != valueColumnIndex && index != schema.timeColumnIndex())
+                        .mapToObj(schema.columns()::get)
+                        .filter(column -> !column.type().isFloatingPoint())
+                        .map(Column::name)
+                        .limit(MAX_LABEL_COLUMN_COUNT)
+                        .toList());
+    }
+}

@@ -1,0 +1,46 @@
+package io.arimadb.model.forecast;
+
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.readings.TimedSeries;
+import java.util.Arrays;
+
+/** Reads the values at the grid times that follow one reading, in batches. */
+final class GridReader {
+    private final TimedSeries series;
+    private final TimeGrid grid;
+    private long rowIndex;
+    private long gridIndex;
+
+    /** Starts after the reading before {@code firstRowIndex}, which must exist. */
+    GridReader(TimedSeries series, long firstRowIndex) {
+        this.series = series;
+        grid = series.getPlan().grid();
+        rowIndex = firstRowIndex;
+        gridIndex = series.hasGaps() ? grid.getIndex(series.readKeys(firstRowIndex - 1, 1)[0]) + 1 : 0;
+    }
+
+    /** Returns the number of grid times left, up to the last reading. */
+    long countRemaining() {
+        return series.hasGaps()
+                ? grid.getIndex(series.getPlan().statistics().last().key()) + 1 - gridIndex
+                : series.getValues().getRowCount() - rowIndex;
+    }
+
+    /** Returns the next {@code count} values, with NaN for a missing reading. */
+    double[] readValues(int count) {
+        int rowCount = (int) Math.min(count, series.getValues().getRowCount() - rowIndex);
+        double[] readings = series.getValues().readValues(rowIndex, rowCount);
+        if (!series.hasGaps()) {
+            rowIndex += rowCount;
+            return readings;
+        }
+        long[] keys = series.readKeys(rowIndex, rowCount);
+        double[] values = new double[count];
+        Arrays.fill(values, Double.NaN);
+        for (int i = 0; i < rowCount && grid.getIndex(keys[i]) - gridIndex < count; i++, rowIndex++) {
+            values[(int) (grid.getIndex(keys[i]) - gridIndex)] = readings[i];
+        }
+        gridIndex += count;
+        return values;
+    }
+}

@@ -1,0 +1,144 @@
+package io.arimadb.model.forecast;
+
+import io.arimadb.common.Blocking;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Applies a model to values of which some are missing (NaN). Element {@code i} of its state is what the rows so far
+ * contribute to the value {@code i} steps ahead. While nothing is missing the state is known exactly, and the filter is
+ * the recurrence of the conditional sum of squares. Variances are in residual variances.
+ */
+final class KalmanFilter {
+    /** The standard deviation of a missing conditioning value. Its square is R's diffuse prior. */
+    private static final double DIFFUSE_DEVIATION = 1000;
+
+    private static final int MIN_RANK = 32;
+    private static final int MAX_FACTOR_ELEMENT_COUNT = 1 << 22;
+
+    private final ModelEquation equation;
+    private final CovarianceFactor covariance;
+
+    /** A ring buffer that starts at {@link #head}, as do the columns of the covariance. */
+    private final double[] state;
+
+    private int head;
+    private int maxRank;
+
+    private KalmanFilter(ModelEquation equation) {
+        this.equation = equation;
+        state = new double[equation.getStateLength()];
+        covariance = new CovarianceFactor(state.length);
+        limitWork(Long.MAX_VALUE, 1);
+    }
+
+    static KalmanFilter resume(ModelEquation equation, ForecastState start) {
+        KalmanFilter filter = new KalmanFilter(equation);
+        for (int lag = filter.state.length; lag > 0; lag--) {
+            filter.advanceState(getLagged(start.lastValues(), lag), getLagged(start.lastResiduals(), lag));
+        }
+        return filter;
+    }
+
+    /**
+     * Conditions on the first of {@code values}, as many as the value polynomial's degree.
+     *
+     * @param unknownResiduals whether the residuals before the next row are unknown, instead of zero
+     */
+    static KalmanFilter condition(ModelEquation equation, double[] values, boolean unknownResiduals) {
+        KalmanFilter filter = new KalmanFilter(equation);
+        double lastReading =
+                Arrays.stream(values).filter(Double::isFinite).findFirst().orElse(0);
+        int firstRow = equation.valuePolynomial().getDegree() - filter.state.length;
+        for (int row = firstRow; row < firstRow + filter.state.length; row++) {
+            boolean missing = row >= 0 && Double.isNaN(values[row]);
+            lastReading = row < 0 || missing ? lastReading : values[row];
+            filter.covariance.getColumns().forEach(column -> column[filter.head] = 0);
+            filter.advanceState(lastReading, 0);
+            if (missing) {
+                filter.addColumn(DIFFUSE_DEVIATION, 0);
+            }
+            if (unknownResiduals) {
+                filter.addColumn(0, 1);
+            }
+            filter.covariance.compactColumns(filter.maxRank);
+        }
+        return filter;
+    }
+
+    /** Limits the covariance's rank, so that {@code rowCount} more rows take about {@code operationCount} operations. */
+    void limitWork(long operationCount, long rowCount) {
+        maxRank =
+                Math.clamp(operationCount / rowCount / state.length, MIN_RANK, MAX_FACTOR_ELEMENT_COUNT / state.length);
+    }
+
+    /** Moves past one row. Returns its prediction error scaled to the residual variance, or NaN if it is missing. */
+    double consumeValue(double value) {
+        double prediction = equation.intercept() + state[head];
+        List<double[]> columns = covariance.getColumns();
+        boolean missing = Double.isNaN(value);
+        if (columns.isEmpty() && !missing) {
+            advanceState(value, value - prediction);
+            return value - prediction;
+        }
+        Blocking.checkInterrupted();
+        // The error of the prediction moves the value if that is missing, and otherwise the residual.
+        double[] errors = covariance.getRow(head);
+        SparsePolynomial polynomial = missing ? equation.valuePolynomial() : equation.residualPolynomial();
+        for (int j = 0; j < errors.length; j++) {
+            columns.get(j)[head] = 0;
+            polynomial.addToRing(columns.get(j), (head + 1) % state.length, -errors[j]);
+        }
+        double variance = 1 + CovarianceFactor.computeSquaredNorm(errors);
+        if (missing) {
+            advanceState(prediction, 0);
+            addColumn(1, 1);
+        } else {
+            advanceState(value, value - prediction);
+            // Potter's square-root update.
+            double[] gain = covariance.subtractProjection(errors, 1 / (variance + Math.sqrt(variance)));
+            CovarianceFactor.addScaled(state, (value - prediction) / variance, gain);
+        }
+        covariance.compactColumns(maxRank);
+        return (value - prediction) / Math.sqrt(variance);
+    }
+
+    /** Returns the state, with the variance that its error adds to each of the next {@code stepCount} forecasts. */
+    FilteredState getState(int stepCount) {
+        double[] variances = new double[stepCount];
+        for (double[] column : covariance.getColumns()) {
+            double[] errors = FilteredState.extrapolate(equation, unroll(column, stepCount), 0, stepCount);
+            for (int step = 0; step < stepCount; step++) {
+                variances[step] += errors[step] * errors[step];
+            }
+        }
+        return new FilteredState(unroll(state, stepCount), variances);
+    }
+
+    private double[] unroll(double[] ring, int stepCount) {
+        double[] elements = new double[Math.min(ring.length, stepCount)];
+        Arrays.setAll(elements, i -> ring[(head + i) % ring.length]);
+        return elements;
+    }
+
+    private void advanceState(double value, double residual) {
+        state[head] = 0;
+        head = (head + 1) % state.length;
+        addTerms(state, value, residual);
+    }
+
+    private void addColumn(double valueError, double residualError) {
+        double[] column = new double[state.length];
+        addTerms(column, valueError, residualError);
+        covariance.getColumns().add(column);
+    }
+
+    private void addTerms(double[] ring, double value, double residual) {
+        equation.valuePolynomial().addToRing(ring, head, -value);
+        equation.residualPolynomial().addToRing(ring, head, residual);
+    }
+
+    private static double getLagged(double[] sequence, int lag) {
+        return lag <= sequence.length ? sequence[sequence.length - lag] : 0;
+    }
+}

@@ -1,0 +1,38 @@
+package io.arimadb.model.readings;
+
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.LocalSeries;
+import java.util.Arrays;
+
+/** A timed series in this process, as {@link LocalSeries} is a chunked one. */
+public record LocalTimedSeries(Readings.Series series, int chunkCount) implements TimedSeries {
+    public static LocalTimedSeries of(Readings readings, SeriesColumns columns, int chunkCount) {
+        RowOptions options = new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.IGNORE);
+        return new LocalTimedSeries(readings.toSeries(options, columns), chunkCount);
+    }
+
+    @Override
+    public SeriesPlan getPlan() {
+        return series.plan();
+    }
+
+    @Override
+    public ChunkedSeries getValues() {
+        return LocalSeries.of(series.values(), chunkCount);
+    }
+
+    @Override
+    public long[] readKeys(long firstRowIndex, int count) {
+        return Arrays.copyOfRange(series.keys(), (int) firstRowIndex, (int) firstRowIndex + count);
+    }
+
+    @Override
+    public ChunkedSeries markGaps(int period) {
+        Readings readings = new Readings(series.keys(), series.values(), series.keys().length);
+        return LocalSeries.of(
+                GapFill.createMarking(period)
+                        .fillGaps(readings, series.plan().grid(), null)
+                        .values(),
+                chunkCount);
+    }
+}

@@ -1,0 +1,153 @@
+package io.arimadb.model.readings;
+
+import com.google.common.math.LongMath;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * The times at which a series is expected to have readings, numbered by consecutive indexes.
+ *
+ * @param step the interval: in months for {@link Kind#MONTHS}, otherwise in keys
+ * @param phase the remainder of a grid time's local key, or of its month since 1970, modulo {@code step}
+ * @param keysPerDay 0 if the keys are plain integers
+ * @param offsetInMonth for {@link Kind#MONTHS}, in keys from the start of the month; a day past its end is its last day
+ * @param zoneId the time zone on whose clock the grid is regular; empty for the keys' own clock
+ */
+public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long offsetInMonth, String zoneId) {
+    public static final long MICROS_PER_DAY = 86_400_000_000L;
+    static final double DAYS_PER_MONTH = 365.25 / 12;
+
+    /** 1970-01-01 was a Thursday. */
+    private static final int EPOCH_DAYS_AFTER_MONDAY = 3;
+
+    private static final YearMonth EPOCH_MONTH = YearMonth.of(1970, 1);
+
+    /** Fits store these names. */
+    public enum Kind {
+        /** No interval fits the times. The rows count as consecutive, and {@code step} only spaces the forecasts. */
+        NONE,
+        FIXED,
+        /** A fixed interval that divides a day, without Saturdays and Sundays. */
+        WEEKDAYS,
+        MONTHS
+    }
+
+    public static TimeGrid createIrregular(long step) {
+        return new TimeGrid(Kind.NONE, step, 0, 0, 0, "");
+    }
+
+    /** Returns the index of the grid time that is nearest to {@code key}; of two, the earlier. */
+    public long getIndex(long key) {
+        long localKey = toLocalKey(key);
+        if (kind == Kind.MONTHS) {
+            long index = Math.floorDiv(getMonth(localKey) - phase, step);
+            index -= getLocalKey(index) > localKey ? 1 : 0;
+            return localKey - getLocalKey(index) > getLocalKey(index + 1) - localKey ? index + 1 : index;
+        }
+        long position = kind == Kind.WEEKDAYS ? removeWeekends(localKey) : localKey;
+        long index = Math.floorDiv(position, step);
+        long offset = position - index * step - phase;
+        if (offset > step / 2) {
+            return index + 1;
+        }
+        return -offset > (step - 1) / 2 ? index - 1 : index;
+    }
+
+    /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
+    public long getKeyAfter(long key, int stepCount) {
+        try {
+            long linearKey = Math.addExact(key, Math.multiplyExact(getNominalStep(), stepCount));
+            long result = kind == Kind.NONE ? linearKey : getKey(getIndex(key) + stepCount);
+            if (result <= key) {
+                throw new ArithmeticException("long overflow");
+            }
+            return result;
+        } catch (ArithmeticException e) {
+            throw new ArimadbException(
+                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "the time of forecast step " + stepCount + " is out of range",
+                    e);
+        }
+    }
+
+    /** Returns the number of grid times strictly between those nearest to two keys. */
+    public long countMissing(long key, long nextKey) {
+        return Math.max(0, LongMath.saturatedSubtract(getIndex(nextKey), getIndex(key)) - 1);
+    }
+
+    /** Returns whether a model of one grid applies to the other: they differ at most in their phase and zone. */
+    public boolean hasSameInterval(TimeGrid other) {
+        return kind == other.kind && step == other.step;
+    }
+
+    /** Returns the grid time at {@code index}. */
+    long getKey(long index) {
+        long localKey = getLocalKey(index);
+        if (zoneId.isEmpty()) {
+            return localKey;
+        }
+        LocalDateTime localTime = LocalDateTime.ofInstant(toInstant(localKey), ZoneOffset.UTC);
+        return localKey - toMicros(ZoneId.of(zoneId).getRules().getOffset(localTime));
+    }
+
+    /** Returns how far {@code key} is from the grid time at {@code index}. */
+    long getDeviation(long key, long index) {
+        return Math.abs(key - getKey(index));
+    }
+
+    /** Returns the typical distance between two grid times, in keys. */
+    long getNominalStep() {
+        return kind == Kind.MONTHS ? (long) (step * DAYS_PER_MONTH * keysPerDay) : step;
+    }
+
+    long toLocalKey(long key) {
+        return zoneId.isEmpty()
+                ? key
+                : key + toMicros(ZoneId.of(zoneId).getRules().getOffset(toInstant(key)));
+    }
+
+    /** Returns the number of months from January 1970 to {@code localKey}. */
+    long getMonth(long localKey) {
+        return EPOCH_MONTH.until(YearMonth.from(getDate(localKey)), ChronoUnit.MONTHS);
+    }
+
+    LocalDate getDate(long localKey) {
+        return LocalDate.ofEpochDay(Math.floorDiv(localKey, keysPerDay));
+    }
+
+    static Instant toInstant(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+
+    private long getLocalKey(long index) {
+        long position = index * step + phase;
+        return switch (kind) {
+            case NONE, FIXED -> position;
+            case WEEKDAYS ->
+                position + (2 * Math.floorDiv(position, 5 * keysPerDay) - EPOCH_DAYS_AFTER_MONDAY) * keysPerDay;
+            case MONTHS -> {
+                YearMonth month = EPOCH_MONTH.plusMonths(position);
+                int day = (int) Math.min(offsetInMonth / keysPerDay + 1, month.lengthOfMonth());
+                yield month.atDay(day).toEpochDay() * keysPerDay + offsetInMonth % keysPerDay;
+            }
+        };
+    }
+
+    /** Returns the position on an axis of five-day weeks. A weekend collapses onto the start of the next Monday. */
+    private long removeWeekends(long localKey) {
+        long sinceMonday = localKey + EPOCH_DAYS_AFTER_MONDAY * keysPerDay;
+        return Math.floorDiv(sinceMonday, 7 * keysPerDay) * 5 * keysPerDay
+                + Math.min(Math.floorMod(sinceMonday, 7 * keysPerDay), 5 * keysPerDay);
+    }
+
+    private static long toMicros(ZoneOffset offset) {
+        return offset.getTotalSeconds() * 1_000_000L;
+    }
+}

@@ -1,0 +1,136 @@
+package io.arimadb.model.forecast;
+
+import static io.arimadb.model.readings.TestReadings.toTimedSeries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
+import io.arimadb.model.diagnostics.Correlogram;
+import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.readings.TimedSeries;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Closed forms and self-consistency. {@code RComparisonTest} compares the same functions with R's. */
+class MissingReadingsTest {
+    private static final double MISSING = Double.NaN;
+
+    @Test
+    void aGapIsNotOneStep() {
+        // The differences are AR(1) with coefficient 1/2, and the last three sum to 30. The last is conditioned on
+        // that.
+        double[] values = {0, 0, 0, 0, MISSING, MISSING, 30};
+
+        ForecastStep step = Forecaster.forecastFromEnd(createModel("(1,1,0)", 0.5), toTimedSeries(values, 2), 1, 0.9)
+                .getFirst();
+
+        double covariance = 0.25 * 1.75 + 0.5 * 1.5 + 1;
+        double sumVariance = 1.75 * 1.75 + 1.5 * 1.5 + 1;
+        assertThat(step.forecast()).isCloseTo(30 + 0.5 * 30 * covariance / sumVariance, within(1e-12));
+        assertThat(step.standardError())
+                .isCloseTo(Math.sqrt(1 + 0.25 * (1.3125 - covariance * covariance / sumVariance)), within(1e-12));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'(1,1,1)', 0.5, 0.3", "'(1,0,0)(0,1,1)[12]', 0.8, -0.6"})
+    void storedStateForecastsAsTheRowsDo(String order, double ar, double ma) {
+        FittedModel model = createModel(order, ar, ma);
+        double[] values = simulateWithGaps(3000, 0.1);
+        values[2997] = MISSING;
+        TimedSeries series = toTimedSeries(values, 3);
+
+        FilteredState state = Forecaster.computeEndState(model, series).orElseThrow();
+
+        assertThat(state.gapVariances()).hasSizeLessThan(200);
+        assertThat(Forecaster.forecast(model, state, 5000, 0.9))
+                .zipSatisfy(Forecaster.forecastFromEnd(model, series, 5000, 0.9), (stored, expected) -> {
+                    assertThat(stored.forecast()).isEqualTo(expected.forecast());
+                    assertThat(stored.standardError()).isCloseTo(expected.standardError(), within(1e-8));
+                });
+    }
+
+    @Test
+    void anOldGapLeavesTheModelsOwnState() {
+        double[] values = TestSeries.simulateAr1(5000, 1);
+        values[100] = MISSING;
+
+        assertThat(Forecaster.computeEndState(createModel("(1,0,1)", 0.5, 0.3), toTimedSeries(values, 1)))
+                .isEmpty();
+    }
+
+    @Test
+    void backtestScoresOnlyReadingsAtTheirTimes() {
+        double[] values = {1, 2, MISSING, 8, 10, MISSING, 5, 20};
+        FittedModel model = createModel("(0,1,0)");
+
+        BacktestResult result = new Backtest(2, 2, 0.95, 0).run(model, toTimedSeries(values, 2), 3);
+
+        // The model forecasts 8, 8, 10, 10, and the naive forecast is 1, 8, 10, 8.
+        assertThat(result.readingCount()).isEqualTo(3);
+        assertThat(result.model().mae()).isEqualTo((2 + 5 + 10) / 3.0);
+        assertThat(result.naive().mae()).isEqualTo((9 + 5 + 12) / 3.0);
+        assertThatThrownBy(() -> new Backtest(1, 1, 0.95, 0).run(model, toTimedSeries(values, 2), 4))
+                .hasMessageContaining("nothing to score");
+    }
+
+    @Test
+    void intervalsKeepTheirCoverageAcrossBatchesWhenAThirdIsMissing() {
+        double[] values = simulateWithGaps(400_000, 0.33);
+
+        BacktestResult result =
+                new Backtest(3, 130_000, 0.8, 0).run(createModel("(1,1,0)", 0.6), toTimedSeries(values, 5), 1000);
+
+        assertThat(result.coverage()).isCloseTo(0.8, within(0.005));
+        assertThat(result.readingCount()).isBetween(260_000, 263_000);
+    }
+
+    @Test
+    void residualsOfTheTrueModelAreWhiteInAnyChunks() {
+        double[] values = simulateWithGaps(20_000, 0.2);
+        FittedModel model = createModel("(1,1,0)", 0.6);
+
+        List<CorrelogramLag> lags = Correlogram.ofResiduals(model, toTimedSeries(values, 1), 20);
+
+        assertThat(lags.getLast().pValue()).isGreaterThan(0.01);
+        assertThat(Correlogram.ofResiduals(model, toTimedSeries(values, 37), 20))
+                .zipSatisfy(lags, (lag, expected) -> assertThat(lag.acf()).isCloseTo(expected.acf(), within(1e-10)));
+        assertThat(Correlogram.ofResiduals(createModel("(1,1,0)", 0.4), toTimedSeries(values, 1), 20)
+                        .getLast()
+                        .pValue())
+                .isLessThan(1e-9);
+    }
+
+    @Test
+    void aLongGapKeepsThePhaseOfTheSeason() {
+        double[] values = new double[100_003];
+        Arrays.setAll(values, row -> row < 70 || row == values.length - 1 ? row % 7 : MISSING);
+
+        assertThat(Forecaster.forecastFromEnd(createModel("(0,0,0)(0,1,0)[7]"), toTimedSeries(values, 1), 7, 0.9))
+                .allSatisfy(step -> assertThat(step.forecast()).isCloseTo((100_002 + step.step()) % 7, within(1e-9)));
+    }
+
+    /** Returns an ARIMA(1,1,0) series with coefficient 0.6, which starts and ends with a reading. */
+    private static double[] simulateWithGaps(int length, double missingFraction) {
+        double[] values = TestSeries.integrateValues(TestSeries.simulateAr1(length, 1));
+        Random random = new Random(2);
+        for (int row = 1; row < length - 1; row++) {
+            values[row] = random.nextDouble() < missingFraction ? MISSING : values[row];
+        }
+        return values;
+    }
+
+    /** Returns a model whose residual variance is 1. */
+    private static FittedModel createModel(String text, double... coefficients) {
+        Order order = Order.parse(text);
+        double[] none = {};
+        return new FittedModel(
+                order, coefficients, none, order.getConditioningRowCount() + 1, 1, false, 0, 0, none, none);
+    }
+}

@@ -1,0 +1,231 @@
+package io.arimadb.model.readings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.model.readings.SeriesColumns.KeyType;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.TemporalAdjusters;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TimeGridTest {
+    private static final long MINUTE = 60_000_000;
+    private static final long HOUR = 60 * MINUTE;
+    private static final LocalDate START = LocalDate.of(2023, 1, 1);
+
+    static Stream<Arguments> listCalendars() {
+        List<LocalDate> weekdays = START.datesUntil(START.plusYears(1))
+                .filter(date -> date.getDayOfWeek().compareTo(DayOfWeek.SATURDAY) < 0)
+                .toList();
+        ZonedDateTime berlin = START.atStartOfDay(ZoneId.of("Europe/Berlin"));
+        ZonedDateTime sydney = START.atStartOfDay(ZoneId.of("Australia/Sydney"));
+        ZonedDateTime chicago = START.atTime(9, 0).atZone(ZoneId.of("America/Chicago"));
+        LocalDate longAgo = LocalDate.of(1901, 3, 30);
+        return Stream.of(
+                createCase("1 month", KeyType.DATE, i -> START.plusMonths(i).toEpochDay()),
+                createCase("1 month", KeyType.DATE, i -> longAgo.plusMonths(i).toEpochDay()),
+                createCase(
+                        "1 month",
+                        KeyType.DATE,
+                        i -> START.plusMonths(i).minusDays(1).toEpochDay()),
+                createCase(
+                        "3 months",
+                        KeyType.DATE,
+                        i -> START.plusMonths(3L * i).minusDays(1).toEpochDay()),
+                createCase("1 year", KeyType.TIMESTAMP, i -> START.plusYears(i).toEpochDay() * 24 * HOUR + 6 * HOUR),
+                createCase("28 days", KeyType.DATE, i -> START.plusWeeks(4L * i).toEpochDay()),
+                createCase(
+                        "1 day, Monday to Friday",
+                        KeyType.DATE,
+                        i -> weekdays.get(i).toEpochDay()),
+                createCase(
+                        "6 hours, Monday to Friday",
+                        KeyType.TIMESTAMP,
+                        i -> (weekdays.get(i / 4).toEpochDay() * 24 + i % 4 * 6) * HOUR),
+                createCase(
+                        "1 day, with the clock changes of Europe", KeyType.TIMESTAMPTZ, i -> toKey(berlin.plusDays(i))),
+                createCase("7 days, with the clock changes", KeyType.TIMESTAMPTZ, i -> toKey(chicago.plusWeeks(i))),
+                createCase("1 month, with the clock changes", KeyType.TIMESTAMPTZ, i -> toKey(sydney.plusMonths(i))),
+                createCase(
+                        "1 month, with the clock changes",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(berlin.plusMonths(i).with(TemporalAdjusters.lastDayOfMonth()))),
+                createCase(
+                        "1 day, Monday to Friday, with the clock changes",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(weekdays.get(i).atStartOfDay(berlin.getZone()))),
+                createCase("30 minutes", KeyType.TIMESTAMPTZ, i -> toKey(berlin.plus(Duration.ofMinutes(30L * i)))),
+                createCase("7", KeyType.INTEGER, i -> 7L * i - 100));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCalendars")
+    void continuesTheCalendarAndCountsItsMissingReadings(String interval, KeyType keyType, IntToLongFunction calendar) {
+        long[] keys = IntStream.range(0, 120)
+                .filter(i -> i != 50 && i != 51)
+                .mapToLong(calendar)
+                .toArray();
+
+        SeriesPlan plan = toSeries(keys, keyType, OnGap.INTERPOLATE).plan();
+
+        assertThat(plan.columns().formatInterval(plan.grid())).startsWith(interval);
+        assertThat(plan.statistics().missingCount()).isEqualTo(2);
+        assertThat(plan.warning()).startsWith("gap after time " + calendar.applyAsLong(49));
+        assertThat(IntStream.rangeClosed(1, 70)
+                        .mapToLong(step -> plan.grid().getKeyAfter(keys[117], step))
+                        .toArray())
+                .containsExactly(IntStream.range(120, 190).mapToLong(calendar).toArray());
+    }
+
+    @Test
+    void equallyLongYearsAreYears() {
+        long[] keys = IntStream.of(2021, 2022, 2023, 2024)
+                .mapToLong(year -> LocalDate.of(year, 1, 1).toEpochDay())
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.DATE, OnGap.ERROR).plan().grid().getKeyAfter(keys[3], 1))
+                .isEqualTo(LocalDate.of(2025, 1, 1).toEpochDay());
+    }
+
+    @Test
+    void keepsALateReadingAndLeavesOutAnExtraOne() {
+        long[] keys = {
+            0, HOUR, 2 * HOUR - MINUTE, 2 * HOUR, 3 * HOUR, 4 * HOUR, 5 * HOUR, 6 * HOUR, 7 * HOUR + 2 * MINUTE
+        };
+
+        Readings.Series series = toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR);
+
+        assertThat(series.values()).containsExactly(0, 1, 3, 4, 5, 6, 7, 8);
+        assertThat(series.plan().grid().getKeyAfter(keys[8], 1)).isEqualTo(8 * HOUR);
+        assertThat(series.plan().warning())
+                .contains("time " + keys[2] + " is off the interval of 1 hour", "2 rows", "1 moved", "1 left out");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 8, '1 hour, but 15 minutes'", "10, 80, '15 minutes, but 1 hour'"})
+    void namesAChangeOfInterval(int hourCount, int quarterCount, String expected) {
+        long[] keys = LongStream.concat(
+                        LongStream.range(0, hourCount).map(i -> i * HOUR),
+                        LongStream.range(0, quarterCount).map(i -> hourCount * HOUR + i * 15 * MINUTE))
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.BRIDGE).plan().warning())
+                .contains("the interval changes", expected);
+    }
+
+    @Test
+    void roundsTheIntervalOfJitteringTimes() {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 50_000)
+                .map(i -> i * 5 * MINUTE + random.nextLong(-4_000_000, 4_000_000))
+                .toArray();
+
+        Readings.Series series = toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR);
+
+        assertThat(series.values()).hasSize(keys.length);
+        assertThat(series.plan().grid().getKeyAfter(keys[49_999], 1)).isEqualTo(50_000 * 5 * MINUTE);
+    }
+
+    @Test
+    void timesWithoutAnIntervalCountAsConsecutive() {
+        long[] keys = new Random(1).longs(500, 0, 1L << 40).sorted().toArray();
+
+        Readings.Series series = toSeries(keys, KeyType.TIMESTAMP, OnGap.BRIDGE);
+
+        assertThat(series.values()).hasSize(500);
+        assertThat(series.plan().warning()).contains("no regular interval");
+        assertThatThrownBy(() -> toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR)).hasMessageContaining("'consecutive'");
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.CONSECUTIVE).plan().warning())
+                .isEmpty();
+    }
+
+    @Test
+    void bridgesAnyGapWithFewRowsUnlessMostReadingsAreMissing() {
+        long[] keys = LongStream.concat(LongStream.of(Long.MIN_VALUE), LongStream.range(0, 100))
+                .toArray();
+        long[] officeHours =
+                LongStream.range(0, 240).filter(hour -> hour % 24 < 9).toArray();
+
+        assertThat(toSeries(keys, KeyType.INTEGER, OnGap.BRIDGE).values()).hasSize(117);
+        Readings.Series sparse = toSeries(officeHours, KeyType.INTEGER, OnGap.BRIDGE);
+        assertThat(sparse.values()).hasSize(90);
+        assertThat(sparse.plan().warning()).contains("most readings are missing", "'consecutive'");
+    }
+
+    @Test
+    void statisticsAndRowsDoNotDependOnTheChunks() {
+        Random random = new Random(2);
+        TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 8, 3, 0, 0, "");
+        for (int trial = 0; trial < 300; trial++) {
+            long[] keys = new long[60];
+            long spacing = 8;
+            for (int i = 1; i < keys.length; i++) {
+                spacing = random.nextInt(4) == 0 ? 1 + random.nextInt(20) : spacing;
+                keys[i] = keys[i - 1] + spacing;
+            }
+            GridSelection whole = new GridSelection(grid, null, null);
+            GridStatistics merged = GridStatistics.EMPTY;
+            LongStream.Builder keptKeys = LongStream.builder();
+            for (int start = 0, end; start < keys.length; start = end) {
+                end = Math.min(keys.length, start + 1 + random.nextInt(6));
+                GridSelection part = new GridSelection(
+                        grid, start == 0 ? null : keys[start - 1], end == keys.length ? null : keys[end]);
+                Readings rows =
+                        new Readings(Arrays.copyOfRange(keys, start, end), new double[end - start], end - start);
+                merged = merged.append(part.describeRows(rows, GapFill.BRIDGE), grid, GapFill.BRIDGE);
+                Readings kept = part.selectReadings(rows);
+                Arrays.stream(kept.keys(), 0, kept.count()).forEach(keptKeys);
+            }
+            Readings rows = new Readings(keys, new double[keys.length], keys.length);
+            Readings kept = whole.selectReadings(rows);
+            long[] expectedKeys = Arrays.copyOf(kept.keys(), kept.count());
+
+            assertThat(merged).isEqualTo(whole.describeRows(rows, GapFill.BRIDGE));
+            assertThat(keptKeys.build().toArray()).isEqualTo(expectedKeys);
+            assertThat(Arrays.stream(expectedKeys).map(grid::getIndex).toArray())
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void adviceOnManyDuplicatesDoesNotAverageSeries() {
+        Readings zones = new Readings(new long[] {1, 1, 2, 2, 3, 3}, new double[6], 6);
+        SeriesColumns columns = new SeriesColumns(KeyType.DATE, Long::toString, List.of("zone"));
+
+        assertThatThrownBy(() -> zones.toSeries(new RowOptions(0, 9, OnDuplicate.ERROR, OnGap.BRIDGE), columns))
+                .hasMessageContainingAll("column \"zone\"", "--period-column")
+                .hasMessageNotContaining("on_duplicate");
+    }
+
+    private static Arguments createCase(String interval, KeyType keyType, IntToLongFunction calendar) {
+        return Arguments.of(interval, keyType, calendar);
+    }
+
+    private static long toKey(ZonedDateTime time) {
+        return time.toEpochSecond() * 1_000_000;
+    }
+
+    /** Each row's value is its index. */
+    private static Readings.Series toSeries(long[] keys, KeyType keyType, OnGap onGap) {
+        return new Readings(
+                        keys, IntStream.range(0, keys.length).asDoubleStream().toArray(), keys.length)
+                .toSeries(
+                        new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, onGap),
+                        new SeriesColumns(keyType, Long::toString, List.of()));
+    }
+}

@@ -1,0 +1,106 @@
+package io.arimadb.rpc.chunk;
+
+import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.GridSelection;
+import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.readings.SpacingRuns;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.proto.GapFillMessage;
+import io.arimadb.rpc.proto.GridPlacement;
+import io.arimadb.rpc.proto.GridStatisticsMessage;
+import io.arimadb.rpc.proto.TimeGridMessage;
+import java.util.Optional;
+
+/** Converts between the messages of {@code time_grid.proto} and the types that they carry. */
+public final class GridMessages {
+    private GridMessages() {}
+
+    public static TimeGridMessage toMessage(TimeGrid grid) {
+        return TimeGridMessage.newBuilder()
+                .setKind(grid.kind().name())
+                .setStep(grid.step())
+                .setPhase(grid.phase())
+                .setKeysPerDay(grid.keysPerDay())
+                .setOffsetInMonth(grid.offsetInMonth())
+                .setZoneId(grid.zoneId())
+                .build();
+    }
+
+    public static GridPlacement toMessage(GridSelection selection, GapFill fill) {
+        GridPlacement.Builder placement = GridPlacement.newBuilder()
+                .setGrid(toMessage(selection.grid()))
+                .setFill(GapFillMessage.newBuilder()
+                        .setMaxLength(fill.maxLength())
+                        .setPeriod(fill.period())
+                        .setInterpolates(fill.interpolates()));
+        Optional.ofNullable(selection.previousKey()).ifPresent(placement::setPreviousKey);
+        Optional.ofNullable(selection.nextKey()).ifPresent(placement::setNextKey);
+        return placement.build();
+    }
+
+    public static GridStatisticsMessage toMessage(GridStatistics statistics) {
+        return GridStatisticsMessage.newBuilder()
+                .setReadingCount(statistics.readingCount())
+                .setFirstKey(statistics.firstKey())
+                .setLast(ChunkMessages.toMessage(statistics.last()))
+                .setGaps(ChunkMessages.toMessage(statistics.gaps()))
+                .setMissingCount(statistics.missingCount())
+                .setFilledCount(statistics.filledCount())
+                .setOffGridRows(ChunkMessages.toMessage(statistics.offGridRows()))
+                .setRowCount(statistics.runs().rowCount())
+                .setLeadingRun(toMessage(statistics.runs().leading()))
+                .setTrailingRun(toMessage(statistics.runs().trailing()))
+                .setLongestRun(toMessage(statistics.runs().longest()))
+                .build();
+    }
+
+    private static GridStatisticsMessage.Run toMessage(SpacingRuns.Run run) {
+        return GridStatisticsMessage.Run.newBuilder()
+                .setStartKey(run.startKey())
+                .setSpacing(run.spacing())
+                .setLength(run.length())
+                .build();
+    }
+
+    public static TimeGrid toGrid(TimeGridMessage message) {
+        return new TimeGrid(
+                TimeGrid.Kind.valueOf(message.getKind()),
+                message.getStep(),
+                message.getPhase(),
+                message.getKeysPerDay(),
+                message.getOffsetInMonth(),
+                message.getZoneId());
+    }
+
+    public static GridSelection toSelection(GridPlacement placement) {
+        return new GridSelection(
+                toGrid(placement.getGrid()),
+                placement.hasPreviousKey() ? placement.getPreviousKey() : null,
+                placement.hasNextKey() ? placement.getNextKey() : null);
+    }
+
+    public static GapFill toFill(GridPlacement placement) {
+        GapFillMessage fill = placement.getFill();
+        return new GapFill(fill.getMaxLength(), fill.getPeriod(), fill.getInterpolates());
+    }
+
+    public static GridStatistics toStatistics(GridStatisticsMessage message) {
+        return new GridStatistics(
+                message.getReadingCount(),
+                message.getFirstKey(),
+                ChunkMessages.toReading(message.getLast()),
+                ChunkMessages.toOccurrences(message.getGaps()),
+                message.getMissingCount(),
+                message.getFilledCount(),
+                ChunkMessages.toOccurrences(message.getOffGridRows()),
+                new SpacingRuns(
+                        message.getRowCount(),
+                        toRun(message.getLeadingRun()),
+                        toRun(message.getTrailingRun()),
+                        toRun(message.getLongestRun())));
+    }
+
+    private static SpacingRuns.Run toRun(GridStatisticsMessage.Run run) {
+        return new SpacingRuns.Run(run.getStartKey(), run.getSpacing(), run.getLength());
+    }
+}

@@ -1,0 +1,194 @@
+package io.arimadb.testing.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.diagnostics.Correlogram;
+import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.forecast.Backtest;
+import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.readings.LocalTimedSeries;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.testing.ProcessCluster;
+import java.lang.foreign.MemorySegment;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster's answers on series with gaps and irregular times. The model's tests compare its own with R's. */
+class MissingReadingsTest {
+    private record Result(List<String> values, List<String> notices) {
+        double[] toDoubles() {
+            return values.stream().mapToDouble(Double::parseDouble).toArray();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 500, 100_000})
+    void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows) throws Exception {
+        Readings readings = generateIrregularReadings();
+        long lastKey = readings.keys()[5000];
+        Readings.Series fitted = select(readings, lastKey, OnGap.BRIDGE);
+        Order order = Order.of(1, 1, 1);
+        FittedModel model = fitted.plan()
+                .adjustRowCount(
+                        Estimator.fitSequential(MemorySegment.ofArray(fitted.values()), order, FitOptions.DEFAULT));
+        TimedSeries early = new LocalTimedSeries(select(readings, lastKey, OnGap.IGNORE), 1);
+        TimedSeries all = LocalTimedSeries.of(readings, SeriesColumns.INTEGER_KEYS, 1);
+        try (var session = openSession("missing_" + chunkRows)) {
+            session.loadShuffled(readings, 1);
+
+            Result fit = query(
+                    session,
+                    "SELECT fit_id, row_count, log_likelihood FROM arima_fit('%s', 'value', '(1,1,1)', chunk_rows => "
+                            + chunkRows + ", time_to => " + lastKey + ")");
+            String fitId = fit.values.getFirst();
+
+            assertThat(fit.notices).containsOnlyOnce(fitted.plan().warning());
+            assertThat(fitted.plan().warning()).contains("gap after time", "is off the interval of 100");
+            assertThat(fit.toDoubles()[1]).isEqualTo((double) early.getValues().getRowCount());
+            assertThat(fit.toDoubles()[2]).isCloseTo(model.getLogLikelihood(), withinPercentage(1e-6));
+            List<ForecastStep> steps = Forecaster.forecastFromEnd(model, early, 9, 0.95);
+            assertColumn(session, "upper_bound FROM arima_forecast(" + fitId + ", 9)", steps, ForecastStep::upperBound);
+            assertColumn(
+                    session,
+                    "upper_bound FROM arima_forecast(" + fitId + ", 9, from_newest_rows => true)",
+                    Forecaster.forecastFromEnd(model, all, 9, 0.95),
+                    ForecastStep::upperBound);
+            assertColumn(
+                    session,
+                    "rmse FROM arima_backtest(" + fitId + ", 10, 80)",
+                    List.of(new Backtest(10, 80, 0.95, 0)
+                            .run(model, all, early.getValues().getRowCount())),
+                    (BacktestResult result) -> result.model().rmse());
+            assertColumn(
+                    session,
+                    "acf FROM arima_acf('%s', 'value', 30, '(0,1,0)')",
+                    Correlogram.ofSeries(all, order, 30),
+                    CorrelogramLag::acf);
+            assertColumn(
+                    session,
+                    "acf FROM arima_residual_acf(" + fitId + ", 30)",
+                    Correlogram.ofResiduals(model, early, 30),
+                    CorrelogramLag::acf);
+            session.execute("SELECT * FROM arima_residuals(" + fitId + ", '%s_residuals')");
+            assertThat(query(session, "SELECT count(*), count(value) FROM %s_residuals LEFT JOIN %s USING (ts)").values)
+                    .containsExactly(fit.values.get(1), fit.values.get(1));
+        }
+    }
+
+    @Test
+    void seasonalModelForecastsAndBacktestsOverMissingReadings() throws Exception {
+        try (var session = openSession("missing_seasonal")) {
+            session.execute("CREATE TABLE %s (ts bigint, value double precision)");
+            session.execute("INSERT INTO %s SELECT i, 10 * (i % 6) + sin(i * i) FROM generate_series(0, 599) AS s(i)");
+            String fitId = query(session, "SELECT fit_id FROM arima_fit('%s', 'value', '(0,0,0)(0,1,0)[6]')")
+                    .values
+                    .getFirst();
+            session.execute("INSERT INTO %s VALUES (606, 1), (607, 11), (608, NULL), (609, 31), (610, 41), (611, 51)");
+
+            Result forecast = query(
+                    session,
+                    "SELECT time, round(forecast / 10) FROM arima_forecast(" + fitId
+                            + ", 3, from_newest_rows => true)");
+
+            assertThat(forecast.toDoubles()).containsExactly(new double[] {612, 0, 613, 1, 614, 2}, within(0.0));
+            assertThat(forecast.notices)
+                    .singleElement()
+                    .asString()
+                    .contains("gap after time 599", "7 missing readings");
+            assertThat(query(session, "SELECT reading_count FROM arima_backtest(" + fitId + ", 6, 2)").values)
+                    .containsExactly("5");
+            assertThatThrownBy(() -> query(session, "SELECT * FROM arima_backtest(" + fitId + ", 6, 1)"))
+                    .hasMessageContaining("nothing to score");
+            session.execute("INSERT INTO %s VALUES (611, 52)");
+            assertThatThrownBy(() -> query(session, "SELECT * FROM arima_backtest(" + fitId + ", 6, 2)"))
+                    .hasMessageContainingAll("duplicate time 611", "a new arima_fit");
+        }
+    }
+
+    @Test
+    void aFailedSearchWarnsOnceEvenIfNoRowIsSelected() throws Exception {
+        try (var session = openSession("missing_zones")) {
+            session.execute("CREATE TABLE %s (ts bigint, zone text, value double precision)");
+            session.execute("INSERT INTO %s SELECT i / 2, 'z' || i % 2, sin(i) FROM generate_series(0, 99) AS s(i)");
+
+            Result result =
+                    query(session, "SELECT model FROM arima_fit('%s', 'value', '(0..3,1,0..2)') WHERE rank = 1");
+
+            assertThat(result.values).isEmpty();
+            assertThat(result.notices)
+                    .filteredOn(notice -> notice.contains("duplicate"))
+                    .singleElement()
+                    .asString()
+                    .contains("all 12 orders failed", "column \"zone\"")
+                    .doesNotContain("on_duplicate");
+        }
+    }
+
+    /** Returns rows 100 apart, with gaps, late rows and extra rows throughout, and a gap just before row 5000. */
+    private static Readings generateIrregularReadings() {
+        Readings readings = SearchSession.generateReadings(6000);
+        Random random = new Random(3);
+        long gridKey = 0;
+        for (int i = 1; i < readings.count(); i++) {
+            int defect = i == 5000 ? 0 : random.nextInt(60);
+            boolean extra = defect == 1 && readings.keys()[i - 1] == gridKey;
+            gridKey += extra ? 0 : 100L * (defect == 0 ? 2 + random.nextInt(30) : 1);
+            readings.keys()[i] = gridKey + (extra || defect == 2 ? 7 : 0);
+        }
+        return readings;
+    }
+
+    private static Readings.Series select(Readings readings, long lastKey, OnGap onGap) {
+        return readings.toSeries(new RowOptions(0, lastKey, OnDuplicate.ERROR, onGap), SeriesColumns.INTEGER_KEYS);
+    }
+
+    private static <T> void assertColumn(
+            SearchSession session, String select, List<T> expected, ToDoubleFunction<T> column) throws SQLException {
+        assertThat(query(session, "SELECT " + select).toDoubles())
+                .as(select)
+                .containsExactly(expected.stream().mapToDouble(column).toArray(), within(1e-5));
+    }
+
+    /** Returns the values of all rows, row by row. */
+    private static Result query(SearchSession session, String sql) throws SQLException {
+        Result result = new Result(new ArrayList<>(), new ArrayList<>());
+        try (var statement = session.connection().createStatement()) {
+            ResultSet rows = statement.executeQuery(sql.replace("%s", session.table()));
+            while (rows.next()) {
+                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+                    result.values.add(rows.getString(column));
+                }
+            }
+            for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
+                result.notices.add(notice.getMessage());
+            }
+        }
+        return result;
+    }
+
+    private static SearchSession openSession(String table) throws SQLException {
+        return new SearchSession(ProcessCluster.getShared().connect(), table);
+    }
+}
