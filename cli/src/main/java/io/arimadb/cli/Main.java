@@ -9,6 +9,7 @@ import io.arimadb.cli.fit.ForecastCommand;
 import io.arimadb.cli.load.LoadCommand;
 import io.arimadb.cli.server.CertsCommand;
 import io.arimadb.cli.server.CoordinatorCommand;
+import io.arimadb.cli.server.RecoverCommand;
 import io.arimadb.cli.server.WorkerCommand;
 import io.arimadb.common.ArimadbException;
 import java.io.IOException;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             ForecastCommand.class,
             CoordinatorCommand.class,
             WorkerCommand.class,
+            RecoverCommand.class,
             CertsCommand.class
         })
 public final class Main {

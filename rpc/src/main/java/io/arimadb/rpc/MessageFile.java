@@ -8,32 +8,42 @@ import io.arimadb.storage.CorruptDataException;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A file format: big-endian magic number and version, one protobuf message, and a CRC-32C of all preceding bytes. */
 public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(MessageFile.class);
     private static final int VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     /** Writes and syncs {@code file}. Use a temporary name, then {@link #publishFile}. */
     public void writeMessage(Path file, T message) throws IOException {
-        CRC32C checksum = new CRC32C();
-        try (var output = new DataOutputStream(
-                new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(file)), checksum))) {
-            output.writeInt(magic);
-            output.writeInt(VERSION);
-            message.writeTo(output);
-            output.writeInt((int) checksum.getValue());
-        }
+        writeContent(Files.newOutputStream(file), message);
         syncPath(file);
+    }
+
+    /**
+     * Overwrites an existing file with a message of the same size, in one sync. This is atomic only because the file fits in
+     * a disk sector.
+     */
+    public void overwriteFile(Path file, T message) throws IOException {
+        writeContent(Files.newOutputStream(file, StandardOpenOption.WRITE), message);
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(false);
+        }
     }
 
     /** Replaces {@code file} atomically and durably. */
@@ -41,6 +51,16 @@ public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         writeMessage(temporaryFile, message);
         publishFile(temporaryFile, file);
+    }
+
+    /** Returns nothing if {@code file} is missing or corrupt. */
+    public Optional<T> findMessage(Path file) throws IOException {
+        try {
+            return Files.exists(file) ? Optional.of(readMessage(file)) : Optional.empty();
+        } catch (CorruptDataException e) {
+            LOGGER.warn("Ignoring a corrupt file: {}", e.getMessage());
+            return Optional.empty();
+        }
     }
 
     public T readMessage(Path file) throws IOException {
@@ -90,6 +110,16 @@ public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
     public static void syncPath(Path fileOrDirectory) throws IOException {
         try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
             channel.force(true);
+        }
+    }
+
+    private void writeContent(OutputStream target, T message) throws IOException {
+        CRC32C checksum = new CRC32C();
+        try (var output = new DataOutputStream(new CheckedOutputStream(new BufferedOutputStream(target), checksum))) {
+            output.writeInt(magic);
+            output.writeInt(VERSION);
+            message.writeTo(output);
+            output.writeInt((int) checksum.getValue());
         }
     }
 }

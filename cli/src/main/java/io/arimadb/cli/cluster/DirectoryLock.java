@@ -1,10 +1,10 @@
 package io.arimadb.cli.cluster;
 
 import com.google.common.io.Closer;
+import io.arimadb.rpc.MessageFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
@@ -19,8 +19,8 @@ final class DirectoryLock {
 
     /** Creates {@code directory} if needed and waits for its lock, which closing the result releases. */
     static Closeable acquire(Path directory) throws IOException {
-        Semaphore threadLock =
-                THREAD_LOCKS.computeIfAbsent(Files.createDirectories(directory).toRealPath(), _ -> new Semaphore(1));
+        MessageFile.createDirectories(directory);
+        Semaphore threadLock = THREAD_LOCKS.computeIfAbsent(directory.toRealPath(), _ -> new Semaphore(1));
         threadLock.acquireUninterruptibly();
         Closer closer = Closer.create();
         closer.<Closeable>register(threadLock::release);

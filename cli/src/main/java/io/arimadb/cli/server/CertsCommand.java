@@ -1,9 +1,9 @@
 package io.arimadb.cli.server;
 
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.TlsFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -38,7 +38,8 @@ public final class CertsCommand {
         if (dayCount < 1) {
             throw new InvalidInputException("--days must be positive, but is %d", dayCount);
         }
-        TlsFiles files = new TlsFiles(Files.createDirectories(directory));
+        MessageFile.createDirectories(directory);
+        TlsFiles files = new TlsFiles(directory);
         Certificates.createFiles(files, hosts, Duration.ofDays(dayCount));
         System.out.printf("Copy %s to every node. Give clients only %s.%n", directory, files.getCaCertificate());
     }

@@ -9,6 +9,7 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.model.Arguments;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.sql.SqlServer;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -144,11 +146,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 .toList();
     }
 
-    /** A coordinator is healthy if it can complete a linearizable read. */
+    /** A coordinator is healthy if its catalog has no fault and it can complete a linearizable read. */
     private static Health checkHealth(Coordinator coordinator) {
         try (TaskGroup<CatalogState> group = new TaskGroup<>()) {
             group.start(coordinator.getCatalog()::read);
             Future<CatalogState> read = group.pollFinished(HEALTH_TIMEOUT);
+            Optional<String> fault = ((RaftCatalog) coordinator.getCatalog()).findFault();
+            if (fault.isPresent()) {
+                return Health.of(fault.get());
+            }
             return read != null && read.state() == Future.State.SUCCESS
                     ? new Health(
                             Health.OK,

@@ -2,6 +2,7 @@ package io.arimadb.cli.server;
 
 import com.google.common.base.Ascii;
 import io.arimadb.cli.client.Addresses;
+import io.arimadb.common.DiskMonitor;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.worker.Worker;
 import io.arimadb.worker.WorkerConfig;
@@ -71,7 +72,13 @@ public final class WorkerCommand implements Callable<Integer> {
         String description = "worker at " + config.advertisedAddress() + " with " + segmentCount + " segments";
         return node.runNode(httpPort, () -> {
             Worker worker = Worker.start(config);
-            return new NodeOptions.RunningNode(description, () -> checkHealth(worker), worker);
+            DiskMonitor disk = new DiskMonitor(config.dataDirectory());
+            return new NodeOptions.RunningNode(
+                    description, () -> disk.findStall().map(Health::of).orElseGet(() -> checkHealth(worker)), () -> {
+                        try (disk) {
+                            worker.close();
+                        }
+                    });
         });
     }
 

@@ -3,39 +3,87 @@ package io.arimadb.coordinator.maintenance;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Turns retired blocks into garbage once they have been unpinned for a grace period. The period covers short reads, which
  * pin nothing, and the time until a long read has pinned its snapshot.
+ *
+ * <p>A block also stays while some coordinator has not committed its retirement, so that a recovery from that
+ * coordinator finds all of its rows. A long outage or a shortage of disk space ends this retention.
  */
 final class BlockReleaser {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
 
+    static final Duration MAX_RETENTION = Duration.ofDays(7);
+
+    /** Retention ends when a worker's free space falls below this fraction of the space that its blocks use. */
+    private static final double MIN_FREE_SPACE_RATIO = 0.25;
+
     private static final int MAX_BLOCKS_PER_RECORD = 10_000;
 
     private final Catalog catalog;
+    private final Membership membership;
     private final InventoryTracker tracker;
     private final long epoch;
     private final GracePeriod<BlockId> gracePeriod;
+    private final GracePeriod<BlockId> retention;
+    /** The latest state that every coordinator is known to have reached, and the next one to wait for. */
+    private CatalogState replicatedState = CatalogState.EMPTY;
+
+    private CatalogState awaitedState = CatalogState.EMPTY;
 
     BlockReleaser(MaintenanceContext context, InventoryTracker tracker, long epoch) {
         this.catalog = context.catalog();
+        this.membership = context.membership();
         this.tracker = tracker;
         this.epoch = epoch;
         gracePeriod = new GracePeriod<>(context.ticker(), GRACE_PERIOD);
+        retention = new GracePeriod<>(context.ticker(), MAX_RETENTION);
     }
 
     void releaseBlocks() {
         CatalogState state = catalog.getLocalState();
-        List<BlockId> releasedIds = gracePeriod.updateKeys(state.getReleasableBlocks()).stream()
+        List<BlockId> releasableIds = state.getReleasableBlocks();
+        Set<BlockId> unneededIds = new HashSet<>(retention.updateKeys(releasableIds));
+        unneededIds.addAll(updateReplicatedState(state).getReleasableBlocks());
+        Set<Integer> fullWorkerIds = membership.getWorkers().stream()
+                .filter(worker -> worker.live() && isShortOfSpace(worker))
+                .map(WorkerStatus::id)
+                .collect(Collectors.toSet());
+        List<BlockId> releasedIds = gracePeriod.updateKeys(releasableIds).stream()
+                .filter(blockId -> unneededIds.contains(blockId)
+                        || !Collections.disjoint(fullWorkerIds, state.getReplicas(blockId)))
                 .limit(MAX_BLOCKS_PER_RECORD)
                 .toList();
         if (!releasedIds.isEmpty()) {
             catalog.executeAsLeader(epoch, CatalogCommands.releaseBlocks(releasedIds));
             releasedIds.forEach(blockId -> tracker.requestListings(state.getReplicas(blockId)));
         }
+    }
+
+    private CatalogState updateReplicatedState(CatalogState latest) {
+        long replicatedIndex = catalog.getFullyReplicatedIndex();
+        if (awaitedState.getLogIndex() <= replicatedIndex) {
+            replicatedState = latest.getLogIndex() <= replicatedIndex ? latest : awaitedState;
+            awaitedState = latest;
+        }
+        return replicatedState;
+    }
+
+    private static boolean isShortOfSpace(WorkerStatus worker) {
+        long usedBytes = worker.segments().stream()
+                .mapToLong(SegmentUsage::getDiskUsedBytes)
+                .sum();
+        return worker.getFreeDiskBytes() < MIN_FREE_SPACE_RATIO * usedBytes;
     }
 }

@@ -12,6 +12,7 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     private final List<Registration> runningServices = new ArrayList<>();
     private final List<CatalogRecord> records = new ArrayList<>();
     private final AtomicLong epoch = new AtomicLong(1);
+    private volatile long maxFullyReplicatedIndex = Long.MAX_VALUE;
 
     /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}. */
     public InMemoryCatalog(int replicationFactor) {
@@ -25,6 +26,16 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         long newEpoch = epoch.incrementAndGet();
         close();
         services.forEach(service -> runningServices.add(service.start(newEpoch)));
+    }
+
+    /** Simulates a coordinator that commits nothing after {@code logIndex}. */
+    public void limitFullyReplicatedIndex(long logIndex) {
+        maxFullyReplicatedIndex = logIndex;
+    }
+
+    @Override
+    public long getFullyReplicatedIndex() {
+        return Math.min(maxFullyReplicatedIndex, super.getFullyReplicatedIndex());
     }
 
     synchronized List<CatalogRecord> getRecords() {

@@ -13,12 +13,8 @@ import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -184,25 +180,11 @@ class CoordinatorFaultTest {
     }
 
     private static int waitForLeader() {
-        String sql = "SELECT coordinator_id FROM arimadb_coordinators WHERE role = 'leader'";
-        return Integer.parseInt(await().atMost(TIMEOUT)
-                .until(() -> runSql(0, sql), ids -> ids.size() == 1)
-                .getFirst());
+        return Queries.waitForLeader(cluster);
     }
 
-    /** Returns the cells of the first result as text, row by row. */
     @CanIgnoreReturnValue
     private static List<String> runSql(int coordinatorId, String sql) throws SQLException {
-        List<String> cells = new ArrayList<>();
-        try (Connection connection = cluster.connect(coordinatorId);
-                Statement statement = connection.createStatement()) {
-            ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
-            while (rows != null && rows.next()) {
-                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-                    cells.add(rows.getString(column));
-                }
-            }
-        }
-        return cells;
+        return Queries.runSql(cluster, coordinatorId, sql);
     }
 }

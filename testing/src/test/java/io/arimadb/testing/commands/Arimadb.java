@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs the command line in a new process on this JVM's class path. */
-final class Arimadb {
+public final class Arimadb {
     private Arimadb() {}
 
     /** Splits {@code command} at spaces, and appends each further argument whole. */
-    static Programs.Result runCommand(Map<String, String> environment, String command, Object... arguments)
+    public static Programs.Result runCommand(Map<String, String> environment, String command, Object... arguments)
             throws IOException {
         return Programs.run(environment, buildCommand(command, arguments));
     }

@@ -2,15 +2,12 @@ package io.arimadb.worker.membership;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.rpc.CatalogPositions;
-import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
-import io.arimadb.storage.CorruptDataException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -23,7 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplBase implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogWitness.class);
-    private static final MessageFile<CatalogPosition> FORMAT = new MessageFile<>(0x41524350, CatalogPosition.parser());
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
 
     private final Path file;
@@ -33,7 +29,8 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
 
     CatalogWitness(Path dataDirectory) {
         file = dataDirectory.resolve("catalog-position");
-        CatalogPosition savedPosition = RpcCalls.call(this::readPosition);
+        CatalogPosition savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
+                .orElse(CatalogPosition.getDefaultInstance());
         latestPosition = savedPosition;
         saverThread = Thread.ofPlatform().daemon().name("catalog-witness").start(() -> savePositions(savedPosition));
     }
@@ -59,15 +56,6 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         Uninterruptibles.joinUninterruptibly(saverThread, SAVE_INTERVAL);
     }
 
-    private CatalogPosition readPosition() throws IOException {
-        try {
-            return Files.exists(file) ? FORMAT.readMessage(file) : CatalogPosition.getDefaultInstance();
-        } catch (CorruptDataException e) {
-            LOGGER.warn("Discarding the witnessed catalog position: {}", e.getMessage());
-            return CatalogPosition.getDefaultInstance();
-        }
-    }
-
     private void savePositions(CatalogPosition initialPosition) {
         CatalogPosition savedPosition = initialPosition;
         for (boolean isClosed = false; !isClosed; ) {
@@ -75,7 +63,7 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
             CatalogPosition position = latestPosition;
             try {
                 if (!position.equals(savedPosition)) {
-                    FORMAT.replaceFile(file, position);
+                    CatalogPositions.FILE_FORMAT.replaceFile(file, position);
                     savedPosition = position;
                 }
             } catch (IOException e) {

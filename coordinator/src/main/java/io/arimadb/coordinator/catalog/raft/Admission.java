@@ -3,6 +3,8 @@ package io.arimadb.coordinator.catalog.raft;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
@@ -21,6 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * SURVEYING -> VOTING       nothing contradicts the disk, or no peer has a later log
+ * SURVEYING -> VOTING       a coordinator offers a recovered catalog, which supersedes every disk
  * SURVEYING -> CATCHING_UP  the disk is empty or outdated, and the other voters have a leader and a majority
  * CATCHING_UP -> VOTING     everything that was in the leader's log is committed here
  * </pre>
@@ -42,6 +47,7 @@ final class Admission {
     private final DiskHistoryStore history;
     private final int coordinatorCount;
     private final LongSupplier nanoClock;
+    private final Supplier<TermIndex> witnessedEntry;
     private volatile Stage stage = Stage.SURVEYING;
     private volatile long stageStartNanos;
     /** The highest term of any surveyed node. A vote that the disk has forgotten was in no later term. */
@@ -51,14 +57,22 @@ final class Admission {
 
     private CoordinatorStatus catchUpTarget = CoordinatorStatus.getDefaultInstance();
 
-    Admission(DiskHistoryStore history, int coordinatorCount, LongSupplier nanoClock) {
+    /** {@code witnessedEntry} returns an entry that is known to be committed. */
+    Admission(
+            DiskHistoryStore history,
+            int coordinatorCount,
+            LongSupplier nanoClock,
+            Supplier<TermIndex> witnessedEntry) {
+        this.witnessedEntry = witnessedEntry;
         this.history = history;
         this.coordinatorCount = coordinatorCount;
         this.nanoClock = nanoClock;
     }
 
-    /** Starts the survey timeout. */
+    /** Ends any earlier admission, and starts the survey timeout. */
     void startSurvey() {
+        stage = Stage.SURVEYING;
+        catchUpTarget = CoordinatorStatus.getDefaultInstance();
         stageStartNanos = nanoClock.getAsLong();
     }
 
@@ -93,6 +107,7 @@ final class Admission {
         // The log bound expires, or the death of a peer with an uncommitted entry would block every election.
         if (stage != Stage.VOTING
                 || (!request.getPreVote() && candidateTerm <= surveyedTerm)
+                || candidateLastEntry.compareTo(witnessedEntry.get()) < 0
                 || (candidateLastEntry.compareTo(surveyedEntry) < 0 && !hasStageTimedOut())) {
             throw createRefusal("vote for this candidate of term " + candidateTerm);
         }
@@ -104,7 +119,15 @@ final class Admission {
             surveyedEntry = Collections.max(List.of(surveyedEntry, getLastEntry(peer)));
         }
         boolean hasAllPeers = peers.size() + 1 == coordinatorCount;
-        if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
+        Optional<CatalogPosition> recovery = Stream.concat(Stream.of(local), peers.stream())
+                .filter(CoordinatorStatus::hasRecovery)
+                .map(CoordinatorStatus::getRecovery)
+                .max(CatalogPositions.ORDER)
+                .filter(position -> RollbackGuard.toEntry(position).compareTo(witnessedEntry.get()) >= 0);
+        if (recovery.isPresent()) {
+            history.recordRecovery(recovery.get());
+            admitVoter();
+        } else if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
             if (hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut())) {
                 admitVoter();
             }

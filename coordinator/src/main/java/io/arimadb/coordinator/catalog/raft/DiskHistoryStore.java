@@ -3,16 +3,15 @@ package io.arimadb.coordinator.catalog.raft;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.DiskHistory;
 import io.arimadb.rpc.proto.StoredDiskHistory;
-import io.arimadb.storage.CorruptDataException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -21,13 +20,15 @@ import org.slf4j.LoggerFactory;
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
             new MessageFile<>(0x41524448, StoredDiskHistory.parser());
-    private static final Logger LOGGER = LoggerFactory.getLogger(DiskHistoryStore.class);
 
     private final Path file;
     private final int coordinatorId;
     private final DiskHistory.Builder history = DiskHistory.newBuilder();
     private final Object fileLock = new Object();
+    private final boolean expectsSyncedIndex;
     private long ownBootCount;
+    private CatalogPosition position;
+    private boolean hasLostEntries;
     private StoredDiskHistory saved;
 
     DiskHistoryStore(Path file, int coordinatorId, int coordinatorCount) throws IOException {
@@ -35,9 +36,13 @@ final class DiskHistoryStore {
         this.coordinatorId = coordinatorId;
         history.addAllBootCounts(Collections.nCopies(coordinatorCount, 0L))
                 .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
-        saved = readFile(file);
+        saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        expectsSyncedIndex = saved.getHasSyncedIndex();
+        position = saved.getPosition();
+        hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
         if (saved.hasHistory()) {
+            history.setClusterId(saved.getHistory().getClusterId());
             mergeHistory(saved.getHistory());
         }
     }
@@ -74,18 +79,66 @@ final class DiskHistoryStore {
         }
     }
 
+    synchronized String getClusterId() {
+        return history.getClusterId();
+    }
+
+    synchronized CatalogPosition getPosition() {
+        return position;
+    }
+
+    synchronized long getOwnCommitIndex() {
+        return history.getCommitIndexes(coordinatorId);
+    }
+
+    /** {@code state} must be durable in the local log. One that lacks the recorded position does not replace it. */
+    synchronized void recordProgress(CatalogState state) {
+        recordProgress(state.getClusterId(), state.getLogIndex());
+        if (state.getLineage().accountsFor(position)) {
+            position = state.getLineage().position();
+        }
+    }
+
     /** {@code commitIndex} must be durable in the local log. */
     synchronized void recordProgress(String clusterId, long commitIndex) {
         if (!clusterId.isEmpty()) {
             history.setClusterId(clusterId);
         }
-        history.setCommitIndexes(coordinatorId, Math.max(history.getCommitIndexes(coordinatorId), commitIndex));
+        history.setCommitIndexes(coordinatorId, Math.max(getOwnCommitIndex(), commitIndex));
+    }
+
+    /** Makes this coordinator a witness of {@code recovery}, so that it elects no log from before it. */
+    synchronized void recordRecovery(CatalogPosition recovery) {
+        history.setClusterId(recovery.getClusterId());
+        if (CatalogPositions.isAfter(recovery, position)) {
+            position = recovery;
+        }
+    }
+
+    /** Saves the verdict, which lasts until the next admission, since the repair of the log removes its evidence. */
+    void recordLostEntries() throws IOException {
+        synchronized (this) {
+            hasLostEntries = true;
+        }
+        saveChanges();
+    }
+
+    /** Without its synced index, a log that was truncated looks intact. Release 0.1.0 never had that index. */
+    void recordMissingSyncedIndex() throws IOException {
+        synchronized (this) {
+            if (!expectsSyncedIndex) {
+                return;
+            }
+            ownBootCount = 0;
+        }
+        saveChanges();
     }
 
     /** Peers learn of the new boot only once it is saved, so that a crash here cannot make an intact disk outdated. */
     void recordAdmission() throws IOException {
         synchronized (this) {
             ownBootCount = Math.max(ownBootCount, history.getBootCounts(coordinatorId)) + 1;
+            hasLostEntries = false;
         }
         saveChanges();
         synchronized (this) {
@@ -93,9 +146,9 @@ final class DiskHistoryStore {
         }
     }
 
-    /** Returns whether a log that ends at {@code lastEntryIndex} lacks entries that this coordinator once committed. */
+    /** Returns whether a log that ends at {@code lastEntryIndex} lacks entries that this coordinator once held. */
     synchronized boolean hasLostEntries(long lastEntryIndex) {
-        return lastEntryIndex < history.getCommitIndexes(coordinatorId);
+        return hasLostEntries || lastEntryIndex < getOwnCommitIndex();
     }
 
     /** Returns whether the disk is new or contradicts the history. The verdict lasts until the next admission. */
@@ -110,9 +163,7 @@ final class DiskHistoryStore {
         synchronized (fileLock) {
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
-                Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-                FORMAT.writeMessage(temporaryFile, current);
-                MessageFile.publishFile(temporaryFile, file);
+                FORMAT.replaceFile(file, current);
                 saved = current;
             }
         }
@@ -122,15 +173,9 @@ final class DiskHistoryStore {
         return StoredDiskHistory.newBuilder()
                 .setHistory(history)
                 .setOwnBootCount(ownBootCount)
+                .setPosition(position)
+                .setHasLostEntries(hasLostEntries)
+                .setHasSyncedIndex(true)
                 .build();
-    }
-
-    private static StoredDiskHistory readFile(Path file) throws IOException {
-        try {
-            return Files.exists(file) ? FORMAT.readMessage(file) : StoredDiskHistory.getDefaultInstance();
-        } catch (CorruptDataException e) {
-            LOGGER.warn("Treating the catalog as outdated: {}", e.getMessage());
-            return StoredDiskHistory.getDefaultInstance();
-        }
     }
 }

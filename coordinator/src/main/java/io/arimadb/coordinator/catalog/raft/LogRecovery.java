@@ -1,99 +1,114 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.rpc.MessageFile;
+import io.arimadb.storage.CorruptDataException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Properties;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a log that may be damaged. Power loss can tear the last, unacknowledged entry on all coordinators at once, so a
- * log is first cut at its damage, and given up only if that loses committed entries. The original files are kept.
+ * Prepares a log that may be damaged for Ratis. The log is cut at its first damage. If that removes only entries after
+ * the synced index of {@link LogSyncer}, such as those that a power loss tears on all coordinators at once, nothing was
+ * acknowledged and the disk counts as intact.
  */
 final class LogRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
 
-    /** Starts the Raft server on the log directory. */
-    interface Opener {
-        /** Fails if {@code mustBeComplete} is set and the log lacks an entry that is known to be committed. */
-        void openLog(CorruptionPolicy policy, boolean mustBeComplete) throws IOException;
+    private final CatalogFiles files;
+    private final DiskHistoryStore history;
+    private final CoordinatorConfig config;
+
+    LogRecovery(CatalogFiles files, DiskHistoryStore history, CoordinatorConfig config) {
+        this.files = files;
+        this.history = history;
+        this.config = config;
     }
 
-    private LogRecovery() {}
+    /**
+     * Repairs the files, and records any loss of acknowledged entries in the history first. A single coordinator cannot
+     * get them back, so it fails and changes nothing.
+     */
+    LogSyncer prepareLog() throws IOException {
+        StoredLog log = new StoredLog(files);
+        long lastIndex = log.getLastEntry().getIndex();
+        Optional<Long> syncedIndex = LogSyncer.readSyncedIndex(files);
+        long requiredIndex = Math.max(syncedIndex.orElse(-1L), history.getOwnCommitIndex());
+        if (lastIndex < requiredIndex) {
+            recordLoss(log, "index %d may have been acknowledged".formatted(requiredIndex));
+        } else if (syncedIndex.isEmpty() && log.isDamaged()) {
+            recordLoss(log, "its damaged remainder may have been acknowledged");
+        } else if (syncedIndex.isEmpty()) {
+            history.recordMissingSyncedIndex();
+        }
+        log.deleteUnusableFiles();
+        LogSyncer syncer = new LogSyncer(files, lastIndex);
+        repairTermFile(log.getLastEntry());
+        return syncer;
+    }
 
-    /** If {@code hasPeers} is set, an empty log replaces one that cannot be repaired. Otherwise that is an error. */
-    static void openLog(Path logDirectory, boolean hasPeers, Opener opener) throws IOException {
-        try {
-            // A single coordinator needs no votes, so admission cannot keep it from leading with a truncated log.
-            opener.openLog(CorruptionPolicy.EXCEPTION, !hasPeers);
-        } catch (IOException | RuntimeException e) {
-            if (Throwables.getCausalChain(e).stream().anyMatch(LogRecovery::isSetupFailure)) {
-                throw e;
-            }
-            LOGGER.warn("The catalog is damaged: {}", Throwables.getRootCause(e).toString());
-            repairLog(logDirectory, hasPeers, opener);
+    /** Sets aside a log that Ratis could not open, so that the peers replace it. */
+    void discardLog(Exception failure) throws IOException {
+        history.recordLostEntries();
+        Path original = files.createBackupPath("corrupt");
+        MessageFile.publishFile(files.getRaftDirectory(), original);
+        LOGGER.warn("Starting with an empty catalog; the original files are in {}", original, failure);
+    }
+
+    /** Returns whether {@code failure} points at the permissions or the release, and not at the files' content. */
+    static boolean isSetupFailure(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof FileSystemException
+                        || (cause instanceof ArimadbException expected
+                                && expected.getCode() == ErrorCode.UNSUPPORTED_FORMAT_VERSION));
+    }
+
+    private void recordLoss(StoredLog log, String reason) throws IOException {
+        String loss = "the readable log ends at index %d, but %s"
+                .formatted(log.getLastEntry().getIndex(), reason);
+        if (config.peers().size() == 1) {
+            throw new CorruptDataException(loss + "; 'arimadb recover' reports the loss and can accept it");
+        }
+        history.recordLostEntries();
+        LOGGER.warn("The catalog must catch up before it votes: {}", loss);
+        if (log.isDamaged()) {
+            LOGGER.warn("The damaged files are kept in {}", files.copyRaftDirectory("corrupt"));
         }
     }
 
     /**
-     * On a full disk, Ratis replaces the file of its term and vote with a truncated one. Any higher term is a safe
-     * substitute, and terms grow more slowly than the clock's milliseconds. It costs one election.
+     * The file of Ratis's term and vote has no checksum, and on a full disk Ratis replaces it with a truncated one. Any
+     * higher term is a safe substitute, and terms grow more slowly than the clock's milliseconds. It costs one election.
      */
-    static void repairTermFile(Path groupDirectory, RaftPeerId ownId) throws IOException {
-        Path file = groupDirectory.resolve("current").resolve("raft-meta");
-        if (!Files.exists(file)) {
+    private void repairTermFile(TermIndex lastEntry) throws IOException {
+        Path file = files.getSegmentDirectory().resolve("raft-meta");
+        Properties metadata = new Properties();
+        if (Files.exists(file)) {
+            metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
+        } else if (lastEntry.getIndex() < 0) {
             return;
         }
-        Properties metadata = new Properties();
-        metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
-        if (!metadata.containsKey("term") || !metadata.containsKey("votedFor")) {
+        Long term = Longs.tryParse(metadata.getProperty("term", ""));
+        if (term == null || term < lastEntry.getTerm() || !metadata.containsKey("votedFor")) {
             Path temporaryFile = Files.writeString(
                     file.resolveSibling("raft-meta.tmp"),
-                    "term=%s%nvotedFor=%s%n".formatted(System.currentTimeMillis(), ownId));
+                    "term=%s%nvotedFor=%s%n"
+                            .formatted(
+                                    Math.max(System.currentTimeMillis(), lastEntry.getTerm()), config.coordinatorId()));
             MessageFile.syncPath(temporaryFile);
             MessageFile.publishFile(temporaryFile, file);
-            LOGGER.warn("Replaced the truncated term file {}", file);
+            LOGGER.warn("Replaced the term file {}, which was damaged or older than the log", file);
         }
-    }
-
-    private static void repairLog(Path logDirectory, boolean hasPeers, Opener opener) throws IOException {
-        Path original = logDirectory.resolveSibling("raft.corrupt-" + System.currentTimeMillis());
-        copyDirectory(logDirectory, original);
-        try {
-            opener.openLog(CorruptionPolicy.WARN_AND_RETURN, true);
-            LOGGER.warn("Dropped the torn end of the catalog log; the original files are in {}", original);
-        } catch (IOException | RuntimeException e) {
-            MoreFiles.deleteRecursively(logDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-            if (!hasPeers) {
-                MessageFile.publishFile(original, logDirectory);
-                throw e;
-            }
-            LOGGER.warn("Starting with an empty catalog; the original files are in {}", original);
-            opener.openLog(CorruptionPolicy.EXCEPTION, false);
-        }
-    }
-
-    private static void copyDirectory(Path source, Path target) throws IOException {
-        for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
-            MessageFile.syncPath(Files.copy(path, target.resolve(source.relativize(path))));
-        }
-    }
-
-    /** Returns whether {@code cause} points at the permissions or the release, and not at the files' content. */
-    private static boolean isSetupFailure(Throwable cause) {
-        return cause instanceof FileSystemException
-                || (cause instanceof ArimadbException failure
-                        && failure.getCode() == ErrorCode.UNSUPPORTED_FORMAT_VERSION);
     }
 }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -68,6 +69,10 @@ final class PeerMonitor implements AutoCloseable {
                     local.getLastEntryIndex(),
                     unreachableIds);
         }
+        node.findFailure()
+                .or(() -> node.getLeaderId().isEmpty() ? node.findMissingCommit() : Optional.empty())
+                .filter(_ -> warningLimiter.tryAcquire())
+                .ifPresent(reason -> LOGGER.warn("The catalog is unavailable: {}", reason));
     }
 
     private List<CoordinatorStatus> collectStatuses() throws IOException {
@@ -76,7 +81,7 @@ final class PeerMonitor implements AutoCloseable {
             int peerId = reply.getKey();
             try {
                 CoordinatorStatus status = RpcCalls.call(reply.getValue()::get);
-                node.mergeHistory(status);
+                node.mergeStatus(status);
                 statuses.add(status);
                 if (unreachableIds.remove(peerId)) {
                     LOGGER.info("Coordinator {} is reachable", peerId);

@@ -15,6 +15,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     /** How often a waiting call checks whether to retry. Success wakes it at once. */
     private static final Duration RETRY_CHECK_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration WITNESS_CHECK_INTERVAL = Duration.ofMillis(250);
     /** How long an interrupted command still waits for its outcome. */
     private static final Duration INTERRUPTED_TIMEOUT = Duration.ofSeconds(1);
 
@@ -52,13 +56,14 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private final PeerMonitor monitor;
     private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
     private volatile boolean closed;
+    private long joinedRecoveryTerm;
 
     private RaftCatalog(CoordinatorConfig config, Duration timeout) throws IOException {
         super(config.coordinatorId());
         this.config = config;
         this.timeout = timeout;
         peers = new PeerClient(config);
-        node = new RaftNode(config, peers, this::publishState, leaderServices::requestCheck);
+        node = new RaftNode(config, peers, this, this::publishState, leaderServices::requestCheck);
         monitor = new PeerMonitor(node, peers);
     }
 
@@ -82,13 +87,18 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     e);
         }
         catalog.monitor.start();
-        Thread.ofPlatform().daemon().name("catalog-join").start(catalog::joinCluster);
+        Thread.ofPlatform().daemon().name("catalog-session").start(catalog::maintainSession);
         return catalog;
     }
 
     /** Returns whether this coordinator has joined the cluster, is up to date and knows a leader. */
     public boolean isReady() {
         return joined.isDone() && getLeaderId().isPresent();
+    }
+
+    /** Describes a stalled disk or a rolled-back catalog on this coordinator. It does not block. */
+    public Optional<String> findFault() {
+        return node.findFailure().or(node::findStall);
     }
 
     /** Asks every coordinator for its status. This needs no majority. */
@@ -137,6 +147,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     @Override
+    public long getFullyReplicatedIndex() {
+        return node.getFullyReplicatedIndex();
+    }
+
+    @Override
     public void close() {
         closed = true;
         leaderServices.close();
@@ -176,30 +191,49 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private CatalogState readLatestState() {
+        Map<String, CatalogPosition> earlierReports = node.getRollbackGuard().getOpenReports();
         ReadIndexRequest request = new ReadIndexRequest(node, peers);
         if (retryUntilDone(request.getResult(), request::sendIfNeeded, timeout)) {
             long readIndex = request.getResult().resultNow();
-            CatalogState state = waitUntil(candidate -> candidate.getLogIndex() >= readIndex, timeout);
-            if (state.getLogIndex() >= readIndex) {
-                return state;
+            CompletableFuture<CatalogState> applied = watchState(state -> state.getLogIndex() >= readIndex);
+            if (retryUntilDone(applied, () -> {}, timeout)) {
+                node.getRollbackGuard().verifyRead(earlierReports, applied.resultNow());
+                if (node.findFailure().isEmpty()) {
+                    return applied.resultNow();
+                }
             }
+            applied.cancel(false);
         }
         throw createWaitFailure();
     }
 
-    private void joinCluster() {
-        GuardedTask attempt = new GuardedTask("catalog join", this::completeJoin);
-        while (!closed && !joined.isDone()) {
-            Blocking.sleep(RETRY_CHECK_INTERVAL);
-            if (node.getAdmission().getStage() == Admission.Stage.VOTING) {
-                attempt.run();
+    private void maintainSession() {
+        GuardedTask task = new GuardedTask("catalog session", this::checkSession);
+        while (!closed) {
+            Blocking.sleep(joined.isDone() ? WITNESS_CHECK_INTERVAL : RETRY_CHECK_INTERVAL);
+            if (!closed && node.getAdmission().getStage() == Admission.Stage.VOTING) {
+                task.run();
             }
+        }
+    }
+
+    private void checkSession() {
+        if (!joined.isDone()) {
+            completeJoin();
+        } else if (getLocalState().getLineage().recoveryTerm() != joinedRecoveryTerm) {
+            // This coordinator ran through a recovery, and the recovered state may predate its boot.
+            startSession();
+            joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
+        } else if (!node.getRollbackGuard().getOpenReports().isEmpty()) {
+            // The read decides whether the local state only lags, without waiting for a client to ask.
+            readLatestState();
         }
     }
 
     private void completeJoin() {
         boolean isNewCluster = readLatestState().getClusterId().isEmpty();
         startSession();
+        joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
         if (isNewCluster) {
             executeInSession(
                     0,
@@ -211,7 +245,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                 getLocalState().getClusterId(),
                 getLocalState().getLogIndex());
         joined.complete(true);
-        leaderServices.start(node::getLeaderEpoch);
+        leaderServices.start(() -> node.findFailure().isPresent() ? 0 : node.getLeaderEpoch());
     }
 
     private void waitUntilJoined() {
@@ -220,10 +254,13 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
     }
 
-    /** Runs {@code attempt} at intervals until {@code result} is done. Gives up on timeout, interruption or shutdown. */
+    /** Runs {@code attempt} at intervals until {@code result} is done. Gives up on timeout, interruption, shutdown or a failure of this node. */
     private boolean retryUntilDone(Future<?> result, Runnable attempt, Duration retryTimeout) {
         long startNanos = System.nanoTime();
-        while (!result.isDone() && !closed && System.nanoTime() - startNanos < retryTimeout.toNanos()) {
+        while (!result.isDone()
+                && !closed
+                && node.findFailure().isEmpty()
+                && System.nanoTime() - startNanos < retryTimeout.toNanos()) {
             attempt.run();
             try {
                 result.get(RETRY_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
@@ -246,12 +283,19 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private String describeUnavailability() {
+        Optional<String> fault = findFault();
+        if (fault.isPresent()) {
+            return "is unavailable: " + fault.get();
+        }
         try {
             node.checkWritable();
         } catch (IOException e) {
             return "cannot write its catalog in %s: %s".formatted(config.dataDirectory(), e.getMessage());
         }
-        return "could not reach a leader and a majority of the %d coordinators within %d s"
-                .formatted(config.peers().size(), timeout.toSeconds());
+        return "could not reach a leader and a majority of the %d coordinators within %d s%s"
+                .formatted(
+                        config.peers().size(),
+                        timeout.toSeconds(),
+                        node.findMissingCommit().map("; "::concat).orElse(""));
     }
 }

@@ -2,7 +2,6 @@ package io.arimadb.coordinator.catalog.raft;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
-import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogRecord;
@@ -15,7 +14,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedFunction;
 
@@ -37,10 +35,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
             admission.checkCandidate(request);
             RequestVoteReplyProto reply = node.getDivision().getRaftServer().requestVote(request);
-            if (!request.getPreVote()) {
-                // Ratis renames the file that holds the vote, but does not sync its directory.
-                MessageFile.syncPath(getStorageDirectory().getCurrentDir().toPath());
-            }
+            node.syncVote(request);
             return reply;
         });
     }
@@ -61,10 +56,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             admission.checkLeader(request.getLeaderTerm());
             MessageLite reply = node.getDivision().getRaftServer().installSnapshot(request);
             if (request.getSnapshotChunk().getDone()) {
-                // Ratis acknowledges a snapshot without syncing it.
-                MessageFile.syncEntries(
-                        getStorageDirectory().getStateMachineDir().toPath());
-                MessageFile.syncPath(getStorageDirectory().getRoot().toPath());
+                node.syncSnapshot();
             }
             return reply;
         });
@@ -78,13 +70,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void exchangeStatus(CoordinatorStatus sender, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
-            node.mergeHistory(sender);
+            node.mergeStatus(sender);
             return node.getStatus();
         });
-    }
-
-    private RaftStorageDirectory getStorageDirectory() {
-        return node.getDivision().getRaftStorage().getStorageDir();
     }
 
     private void respondFromRatis(
@@ -93,6 +81,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             CheckedFunction<byte[], MessageLite, IOException> handler) {
         RpcCalls.respond(observer, () -> {
             history.checkClusterId(request.getClusterId());
+            node.checkNotWithdrawn();
             byte[] reply = handler.apply(request.getContent().toByteArray()).toByteArray();
             return RatisMessage.newBuilder()
                     .setContent(ByteString.copyFrom(reply))

@@ -1,26 +1,31 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
-import io.arimadb.storage.CorruptDataException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,17 +33,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -50,14 +54,17 @@ import org.slf4j.LoggerFactory;
 /** This coordinator's Ratis server, with its storage directory and its network endpoint. */
 final class RaftNode implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
-    private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+    private static final SecureRandom NONCES = new SecureRandom();
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TERM_SAVE_TIMEOUT = Duration.ofSeconds(10);
     private static final int WRITE_PROBE_BYTES = 1 << 16;
 
     private final CoordinatorConfig config;
     private final PeerClient peers;
-    private final Path directory;
+    private final CatalogFiles files;
+    private final Optional<CatalogPosition> recovery;
+    private final RollbackGuard rollbackGuard;
+    private final StallGuard stallGuard;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
     private final DiskHistoryStore history;
@@ -67,36 +74,65 @@ final class RaftNode implements AutoCloseable {
             Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
-    private final SecureRandom nonces = new SecureRandom();
     private final RpcServer rpcServer;
     private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
     private volatile RaftServer.@Nullable Division division;
 
     /** Binds the port first, so that a second process with the same settings fails before it touches the log. */
-    RaftNode(CoordinatorConfig config, PeerClient peers, Consumer<CatalogState> stateListener, Runnable roleListener)
+    RaftNode(
+            CoordinatorConfig config,
+            PeerClient peers,
+            Catalog catalog,
+            Consumer<CatalogState> stateListener,
+            Runnable roleListener)
             throws IOException {
         this.config = config;
         this.peers = peers;
         this.stateListener = stateListener;
         this.roleListener = roleListener;
-        directory = Files.createDirectories(config.dataDirectory().resolve("catalog"))
-                .toRealPath();
-        history = new DiskHistoryStore(
-                directory.resolve("disk-history"),
-                config.coordinatorId(),
-                config.peers().size());
-        admission = new Admission(history, config.peers().size(), System::nanoTime);
-        transport = new RaftTransport(config, peers, history, admission);
-        rpcServer = RpcServer.start(
-                config.bindHost(),
-                config.raftPort(),
-                config.tls(),
-                List.of(new RaftEndpoint(this, history, admission)),
-                handlerThreads);
+        int coordinatorCount = config.peers().size();
+        Path directory = CatalogFiles.inDataDirectory(config.dataDirectory()).directory();
+        MessageFile.createDirectories(directory);
+        files = new CatalogFiles(directory.toRealPath());
+        history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
+        recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
+        rollbackGuard =
+                new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
+        admission = new Admission(history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry);
+        transport = new RaftTransport(config, peers, history, this);
+        stallGuard = new StallGuard(
+                files.directory(), coordinatorCount, () -> findDivision().map(RaftServer.Division::getRaftLog));
+        try {
+            rpcServer = RpcServer.start(
+                    config.bindHost(),
+                    config.raftPort(),
+                    config.tls(),
+                    List.of(new RaftEndpoint(this, history, admission)),
+                    handlerThreads);
+        } catch (RuntimeException e) {
+            stallGuard.close();
+            throw e;
+        }
+    }
+
+    /** Returns a value for {@code CatalogRecord.nonce}. It is odd, since 0 marks a record of format version 1. */
+    static long createNonce() {
+        return NONCES.nextLong() | 1;
     }
 
     void openLog() throws IOException {
-        LogRecovery.openLog(directory.resolve("raft"), config.peers().size() > 1, this::startServer);
+        LogRecovery logRecovery = new LogRecovery(files, history, config);
+        LogSyncer syncer = logRecovery.prepareLog();
+        try {
+            startServer(syncer);
+        } catch (IOException | RuntimeException e) {
+            if (config.peers().size() == 1 || LogRecovery.isSetupFailure(e)) {
+                throw e;
+            }
+            checkWritable();
+            logRecovery.discardLog(e);
+            startServer(logRecovery.prepareLog());
+        }
         admission.startSurvey();
     }
 
@@ -109,27 +145,77 @@ final class RaftNode implements AutoCloseable {
             checkWritable();
             LOGGER.warn("Restarting the catalog's Raft server after a failure");
             current.getRaftServer().close();
-            startServer(CorruptionPolicy.WARN_AND_RETURN, true);
+            LogSyncer syncer = new LogRecovery(files, history, config).prepareLog();
+            if (history.hasLostEntries(syncer.getSyncedIndex())) {
+                admission.startSurvey();
+            }
+            startServer(syncer);
         }
     }
 
     /** Throws the file system's error if the catalog's directory accepts no more data. */
     void checkWritable() throws IOException {
         Files.write(
-                directory.resolve("write-probe"),
+                files.directory().resolve("write-probe"),
                 new byte[WRITE_PROBE_BYTES],
                 StandardOpenOption.CREATE,
                 StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     RaftServer.Division getDivision() {
-        RaftServer.Division current = division;
-        if (current == null || !current.getInfo().isAlive()) {
+        return findDivision()
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNAVAILABLE,
+                        "the catalog of coordinator %d is not running".formatted(config.coordinatorId())));
+    }
+
+    RollbackGuard getRollbackGuard() {
+        return rollbackGuard;
+    }
+
+    /** Describes why this coordinator must refuse statements and cannot lead. */
+    Optional<String> findFailure() {
+        return rollbackGuard.findRollback().or(stallGuard::findWithdrawal);
+    }
+
+    Optional<String> findStall() {
+        return stallGuard.findStall();
+    }
+
+    Optional<String> findMissingCommit() {
+        return findDivision().flatMap(current -> rollbackGuard.findMissingCommit(getLastEntry(current)));
+    }
+
+    /** Throws if this coordinator must neither send nor accept Raft messages. */
+    void checkNotWithdrawn() {
+        stallGuard.findWithdrawal().ifPresent(stall -> {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, stall);
+        });
+    }
+
+    /** Throws if entries from this leader could overwrite commits that only the follower has. */
+    void checkFollower(int followerId) {
+        if (getLeaderEpoch() != 0 && rollbackGuard.hasDiverged(followerId)) {
             throw new ArimadbException(
-                    ErrorCode.UNAVAILABLE,
-                    "the catalog of coordinator %d is not running".formatted(config.coordinatorId()));
+                    ErrorCode.UNAVAILABLE, "coordinator %d has commits that this leader lacks".formatted(followerId));
         }
-        return current;
+    }
+
+    /** Ratis renames the file that holds a vote, a candidate's own included, but does not sync its directory. */
+    void syncVote(RequestVoteRequestProto request) throws IOException {
+        if (!request.getPreVote()) {
+            MessageFile.syncPath(files.getSegmentDirectory());
+        }
+    }
+
+    /** Ratis acknowledges a snapshot without syncing it. */
+    void syncSnapshot() throws IOException {
+        MessageFile.syncEntries(files.getSnapshotDirectory());
+        MessageFile.syncPath(files.getGroupDirectory());
+    }
+
+    long getFullyReplicatedIndex() {
+        return Collections.min(history.getHistory().getCommitIndexesList());
     }
 
     Admission getAdmission() {
@@ -146,7 +232,7 @@ final class RaftNode implements AutoCloseable {
         long term = current.getInfo().getCurrentTerm();
         TermIndex lastEntry = getLastEntry(current);
 
-        return CoordinatorStatus.newBuilder()
+        CoordinatorStatus.Builder status = CoordinatorStatus.newBuilder()
                 .setCoordinatorId(config.coordinatorId())
                 .setTerm(term)
                 .setLeader(epoch != 0 && epoch == term)
@@ -155,13 +241,17 @@ final class RaftNode implements AutoCloseable {
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
                 .setHistory(history.getHistory())
-                .build();
+                .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
+                .setDiskDelayMillis(stallGuard.getDelay().toMillis());
+        recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
+                .ifPresent(status::setRecovery);
+        return status.build();
     }
 
     /** Returns the term that this coordinator leads, once it has applied all earlier terms, and otherwise 0. */
     long getLeaderEpoch() {
         RaftServer.Division current = division;
-        if (current == null) {
+        if (current == null || stallGuard.findWithdrawal().isPresent()) {
             return 0;
         }
         DivisionInfo info = current.getInfo();
@@ -176,7 +266,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** A peer's new boot is saved at once, since the disk of its previous boot is outdated from now on. */
-    void mergeHistory(CoordinatorStatus peer) throws IOException {
+    void mergeStatus(CoordinatorStatus peer) throws IOException {
+        history.checkClusterId(peer.getHistory().getClusterId());
+        rollbackGuard.mergeReports(peer);
+        stallGuard.recordPeerStatus(peer);
         if (history.mergeHistory(peer.getHistory())) {
             saveHistory();
         }
@@ -193,9 +286,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     Future<Acknowledgement> appendLocally(CatalogRecord record) {
-        // The nonce is odd, since 0 marks a record of format version 1.
-        byte[] content =
-                record.toBuilder().setNonce(nonces.nextLong() | 1).build().toByteArray();
+        byte[] content = record.toBuilder().setNonce(createNonce()).build().toByteArray();
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(toPeerId(config.coordinatorId()))
@@ -218,6 +309,7 @@ final class RaftNode implements AutoCloseable {
     public void close() {
         rpcServer.close();
         handlerThreads.shutdown();
+        stallGuard.close();
         try {
             if (division != null) {
                 division.getRaftServer().close();
@@ -228,26 +320,24 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    private void startServer(CorruptionPolicy policy, boolean mustBeComplete) throws IOException {
-        LogRecovery.repairTermFile(
-                directory.resolve("raft").resolve(GROUP_ID.getUuid().toString()), toPeerId(config.coordinatorId()));
+    private Optional<RaftServer.Division> findDivision() {
+        return Optional.ofNullable(division).filter(current -> current.getInfo().isAlive());
+    }
+
+    private void startServer(LogSyncer syncer) throws IOException {
         List<RaftPeer> members = IntStream.range(0, config.peers().size())
                 .mapToObj(id -> RaftPeer.newBuilder().setId(toPeerId(id)).build())
                 .toList();
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(toPeerId(config.coordinatorId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, members))
-                .setProperties(RaftSettings.createProperties(directory.resolve("raft"), policy))
+                .setProperties(RaftSettings.createProperties(files.getRaftDirectory()))
                 .setParameters(transport.createParameters())
-                .setStateMachine(
-                        new RaftStateMachine(directory.resolve("snapshot.tmp"), this::publishState, roleListener))
+                .setStateMachine(new RaftStateMachine(files, syncer, this::publishState, roleListener))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
             server.start();
-            if (mustBeComplete) {
-                checkLogComplete(server.getDivision(GROUP_ID));
-            }
             division = server.getDivision(GROUP_ID);
         } catch (IOException | RuntimeException e) {
             server.close();
@@ -269,17 +359,9 @@ final class RaftNode implements AutoCloseable {
         return unsavedTermAge.elapsed().compareTo(TERM_SAVE_TIMEOUT) > 0;
     }
 
-    private void checkLogComplete(RaftServer.Division opened) {
-        long lastEntryIndex = getLastEntry(opened).getIndex();
-        if (history.hasLostEntries(lastEntryIndex)) {
-            throw new CorruptDataException("the readable log ends at index %d, but index %d was committed"
-                    .formatted(lastEntryIndex, history.getHistory().getCommitIndexes(0)));
-        }
-    }
-
     private void publishState(CatalogState state) {
         transport.propagateCommitIndex();
-        history.recordProgress(state.getClusterId(), state.getLogIndex());
+        history.recordProgress(state);
         stateListener.accept(state);
     }
 

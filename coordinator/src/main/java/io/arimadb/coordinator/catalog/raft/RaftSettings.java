@@ -25,12 +25,10 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties createProperties(
-            Path storageDirectory, RaftServerConfigKeys.Log.CorruptionPolicy corruptionPolicy) {
+    static RaftProperties createProperties(Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
-        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, corruptionPolicy);
         configureElections(properties);
         configureLog(properties);
         return properties;
@@ -50,6 +48,11 @@ final class RaftSettings {
     }
 
     private static void configureLog(RaftProperties properties) {
+        // LogRecovery has already accounted for the entries that this policy cuts off.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // Makes Ratis wait for LogSyncer after its own fsync, and not before it.
+        RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
         // Logging the commit index doubles the fsyncs, and a restarted node waits for a leader anyway.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_BYTES);

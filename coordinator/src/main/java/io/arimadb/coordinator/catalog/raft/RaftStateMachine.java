@@ -8,11 +8,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
-import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogRecord;
-import io.arimadb.rpc.proto.StoredCatalog;
-import io.arimadb.storage.CorruptDataException;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,7 +18,6 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -40,17 +35,15 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds committed entries to {@link CatalogStateMachine}, and writes and loads its snapshots. */
 final class RaftStateMachine extends BaseStateMachine {
-    private static final MessageFile<StoredCatalog> SNAPSHOT_FORMAT =
-            new MessageFile<>(0x41524353, StoredCatalog.parser());
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(10);
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
-    private final Path temporarySnapshotFile;
+    private final CatalogFiles files;
+    private final LogSyncer syncer;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
     private volatile CatalogState state = CatalogState.EMPTY;
@@ -58,22 +51,39 @@ final class RaftStateMachine extends BaseStateMachine {
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<SingleFileSnapshotInfo> pendingSnapshot;
 
-    RaftStateMachine(Path temporarySnapshotFile, Consumer<CatalogState> stateListener, Runnable roleListener) {
-        this.temporarySnapshotFile = temporarySnapshotFile;
+    RaftStateMachine(
+            CatalogFiles files, LogSyncer syncer, Consumer<CatalogState> stateListener, Runnable roleListener) {
+        this.files = files;
+        this.syncer = syncer;
         this.stateListener = stateListener;
         this.roleListener = roleListener;
+    }
+
+    /** Ratis's own entries give the empty record. */
+    static CatalogRecord parseRecord(LogEntryProto entry) {
+        try {
+            return CatalogRecord.parseFrom(
+                    entry.getStateMachineLogEntry().getLogData().toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public DataApi data() {
+        return syncer;
     }
 
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
-        Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
         storage.init(raftStorage);
         reinitialize();
     }
 
     @Override
     public void reinitialize() throws IOException {
+        syncer.cancelTruncation();
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
@@ -99,15 +109,7 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        try {
-            applyRecord(
-                    CatalogRecord.parseFrom(
-                            entry.getStateMachineLogEntry().getLogData().toByteArray()),
-                    entry.getTerm(),
-                    entry.getIndex());
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
+        applyRecord(parseRecord(entry), entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -172,27 +174,11 @@ final class RaftStateMachine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         latestSnapshot = snapshot;
-        if (snapshot == null) {
-            checkNoSnapshotFile();
-        } else {
+        if (snapshot != null) {
             setState(
                     CatalogCodec.decodeState(
-                            SNAPSHOT_FORMAT.readMessage(snapshot.getFile().getPath())),
+                            SnapshotFiles.FORMAT.readMessage(snapshot.getFile().getPath())),
                     snapshot.getTermIndex());
-        }
-    }
-
-    /** Ratis reports no snapshot if its digest file is unreadable, and would then wait forever for purged entries. */
-    private void checkNoSnapshotFile() throws IOException {
-        try (Stream<Path> files =
-                Files.list(storage.getSnapshotFile(0, 0).getParentFile().toPath())) {
-            files.filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
-                            .matcher(file.getFileName().toString())
-                            .matches())
-                    .findAny()
-                    .ifPresent(file -> {
-                        throw new CorruptDataException("the digest of snapshot " + file + " is unreadable");
-                    });
         }
     }
 
@@ -204,15 +190,14 @@ final class RaftStateMachine extends BaseStateMachine {
 
     private SingleFileSnapshotInfo writeSnapshot(CatalogState snapshotState, TermIndex position) throws IOException {
         try {
-            SNAPSHOT_FORMAT.writeMessage(temporarySnapshotFile, CatalogCodec.encodeState(snapshotState));
+            return new SingleFileSnapshotInfo(
+                    new FileInfo(files.getTemporarySnapshotFile(), SnapshotFiles.writeSnapshot(files, snapshotState)),
+                    position);
         } catch (IOException e) {
-            Files.deleteIfExists(temporarySnapshotFile);
+            Files.deleteIfExists(files.getTemporarySnapshotFile());
             Blocking.sleep(SNAPSHOT_RETRY_DELAY);
             throw e;
         }
-        return new SingleFileSnapshotInfo(
-                new FileInfo(temporarySnapshotFile, MD5FileUtil.computeMd5ForFile(temporarySnapshotFile.toFile())),
-                position);
     }
 
     private long publishSnapshot(SingleFileSnapshotInfo written) throws IOException {
@@ -222,11 +207,9 @@ final class RaftStateMachine extends BaseStateMachine {
         if (isSuperseded) {
             return RaftLog.INVALID_LOG_INDEX;
         }
-        File file = storage.getSnapshotFile(written.getTerm(), written.getIndex());
         MD5Hash digest = written.getFile().getFileDigest();
-        MD5FileUtil.saveMD5File(file, digest);
-        MessageFile.publishFile(temporarySnapshotFile, file.toPath());
-        latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), written.getTermIndex());
+        Path file = SnapshotFiles.publishSnapshot(files, written.getTermIndex(), digest);
+        latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file, digest), written.getTermIndex());
         return written.getIndex();
     }
 }

@@ -53,7 +53,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final CoordinatorConfig config;
     private final PeerClient peers;
     private final DiskHistoryStore history;
-    private final Admission admission;
+    private final RaftNode node;
     private final Map<RaftPeerId, FollowerLink> links = new ConcurrentHashMap<>();
 
     /** Ratis instantiates this class by name, and takes the transport from the server's parameters. */
@@ -69,11 +69,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
-    RaftTransport(CoordinatorConfig config, PeerClient peers, DiskHistoryStore history, Admission admission) {
+    RaftTransport(CoordinatorConfig config, PeerClient peers, DiskHistoryStore history, RaftNode node) {
         this.config = config;
         this.peers = peers;
         this.history = history;
-        this.admission = admission;
+        this.node = node;
     }
 
     Parameters createParameters() {
@@ -89,17 +89,19 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        try {
-            admission.checkCandidate(request);
-        } catch (ArimadbException e) {
-            throw new IOException(e);
-        }
-        return RequestVoteReplyProto.parseFrom(
-                waitForReply(createStub(request.getServerRequest()).requestVote(wrapRequest(request)), () -> {}));
+        checkPermission(() -> node.getAdmission().checkCandidate(request));
+        node.syncVote(request);
+        // Ratis would ignore the vote of an empty log, which Admission allows only for a new or recovered catalog.
+        return RequestVoteReplyProto.newBuilder()
+                .mergeFrom(waitForReply(
+                        createStub(request.getServerRequest()).requestVote(wrapRequest(request)), () -> {}))
+                .clearLastEntry()
+                .build();
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        checkFollower(request.getServerRequest());
         FollowerLink link = requireNonNull(
                 links.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
@@ -111,6 +113,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         try {
+            checkFollower(request.getServerRequest());
             return InstallSnapshotReplyProto.parseFrom(waitForReply(
                     createStub(request.getServerRequest()).installSnapshot(wrapRequest(request)), () -> {}));
         } catch (IOException e) {
@@ -160,6 +163,24 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
+    private void checkFollower(RaftRpcRequestProto header) throws IOException {
+        checkPermission(() -> node.checkFollower(getRecipientId(header)));
+    }
+
+    /** Ratis retries a message after an {@code IOException}. */
+    private void checkPermission(Runnable check) throws IOException {
+        try {
+            node.checkNotWithdrawn();
+            check.run();
+        } catch (ArimadbException e) {
+            throw new IOException(e);
+        }
+    }
+
+    private static int getRecipientId(RaftRpcRequestProto header) {
+        return Integer.parseInt(header.getReplyId().toStringUtf8());
+    }
+
     private ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request) {
         return createStub(request.getServerRequest()).appendEntries(wrapRequest(request));
     }
@@ -181,13 +202,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header) {
-        return peers.createStub(Integer.parseInt(header.getReplyId().toStringUtf8()), REQUEST_TIMEOUT);
+        return peers.createStub(getRecipientId(header), REQUEST_TIMEOUT);
     }
 
     private RatisMessage wrapRequest(MessageLite request) {
         return RatisMessage.newBuilder()
                 .setContent(ByteString.copyFrom(request.toByteArray()))
-                .setClusterId(history.getHistory().getClusterId())
+                .setClusterId(history.getClusterId())
                 .build();
     }
 

@@ -25,11 +25,12 @@ class AdmissionTest {
     private final AtomicLong clock = new AtomicLong();
     private DiskHistoryStore history;
     private Admission admission;
+    private TermIndex witnessedEntry = TermIndex.INITIAL_VALUE;
 
     @BeforeEach
     void restartNode() throws IOException {
         history = new DiskHistoryStore(directory.resolve("disk-history"), 0, 3);
-        admission = new Admission(history, 3, clock::get);
+        admission = new Admission(history, 3, clock::get, () -> witnessedEntry);
         admission.startSurvey();
     }
 
@@ -73,6 +74,17 @@ class AdmissionTest {
     }
 
     @Test
+    void candidateMustReachTheWitnessedEntry() throws IOException {
+        admitAndRestart();
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5), createStatus(5));
+        witnessedEntry = TermIndex.valueOf(1, 6);
+        expireSurvey();
+
+        assertThatThrownBy(() -> checkCandidate(TERM + 1, 5)).hasMessageContaining("cannot vote");
+        checkCandidate(TERM + 1, 6);
+    }
+
+    @Test
     void outdatedDiskStaysOutdatedAcrossRestarts() throws IOException {
         admitAndRestart();
         history.mergeHistory(
@@ -97,8 +109,10 @@ class AdmissionTest {
     }
 
     @Test
-    void historyOfAnotherClusterIsRefused() {
+    void historyOfAnotherClusterIsRefused() throws IOException {
         history.recordProgress("first", 5);
+        history.saveChanges();
+        restartNode();
         assertThatThrownBy(() -> history.mergeHistory(
                         history.getHistory().toBuilder().setClusterId("second").build()))
                 .hasMessageContaining("belongs to cluster first, not to second");

@@ -122,6 +122,16 @@ final class CatalogCluster implements AutoCloseable {
 
     void restoreDisk(int id, Map<Path, byte[]> contents) throws IOException {
         eraseDisk(id);
+        restoreFiles(contents);
+    }
+
+    /** Returns no file if the catalog's directory has none of that name. */
+    Map<Path, byte[]> copyFile(int id, String name) throws IOException {
+        Path file = getDataDirectory(id).resolve("catalog").resolve(name);
+        return Files.exists(file) ? Map.of(file, Files.readAllBytes(file)) : Map.of();
+    }
+
+    static void restoreFiles(Map<Path, byte[]> contents) throws IOException {
         for (var file : contents.entrySet()) {
             MoreFiles.createParentDirectories(file.getKey());
             Files.write(file.getKey(), file.getValue());

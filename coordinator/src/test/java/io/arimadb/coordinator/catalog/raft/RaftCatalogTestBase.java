@@ -20,7 +20,9 @@ abstract class RaftCatalogTestBase {
 
     @AfterEach
     void stopCluster() throws IOException {
-        cluster.close();
+        if (cluster != null) {
+            cluster.close();
+        }
     }
 
     void startCluster(int coordinatorCount) throws IOException {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,19 +66,18 @@ class RejoinTest extends RaftCatalogTestBase {
     void powerLossThatTearsTheLastEntryOnAllNodesLosesOnlyThatEntry() throws IOException {
         startCluster(3);
         createUser(0, "acknowledged");
-        Map<Path, byte[]> histories = new HashMap<>();
+        assertUserExists("acknowledged", 0, 1, 2);
+        Map<Path, byte[]> progressFiles = new HashMap<>();
         for (int id = 0; id < 3; id++) {
-            Path file = cluster.getDataDirectory(id).resolve("catalog/disk-history");
-            histories.put(file, Files.readAllBytes(file));
+            progressFiles.putAll(cluster.copyFile(id, "disk-history"));
+            progressFiles.putAll(cluster.copyFile(id, "synced-index"));
         }
         String tornName = "x".repeat(100_000);
         createUser(0, tornName);
         assertUserExists(tornName, 0, 1, 2);
         cluster.stopNodes(0, 1, 2);
         // Turns the disks back to the middle of the last write.
-        for (var history : histories.entrySet()) {
-            Files.write(history.getKey(), history.getValue());
-        }
+        CatalogCluster.restoreFiles(progressFiles);
         for (int id = 0; id < 3; id++) {
             Path segment = cluster.listFiles(id, "log_inprogress").getFirst();
             byte[] content = Files.readAllBytes(segment);
@@ -156,27 +154,6 @@ class RejoinTest extends RaftCatalogTestBase {
     }
 
     @Test
-    void copyOfTheLastSurvivorRestoresTheCluster() throws IOException {
-        startCluster(3);
-        createUser(0, "acknowledged");
-        cluster.stopNodes(0, 1, 2);
-        Files.delete(cluster.listFiles(0, "disk-history").getFirst());
-        for (int id : List.of(1, 2)) {
-            Map<Path, byte[]> copy = new HashMap<>();
-            cluster.copyDisk(0)
-                    .forEach((file, content) -> copy.put(
-                            cluster.getDataDirectory(id)
-                                    .resolve(cluster.getDataDirectory(0).relativize(file)),
-                            content));
-            cluster.restoreDisk(id, copy);
-        }
-
-        cluster.startNodes(0, 1, 2);
-
-        assertUserExists("acknowledged", 0, 1, 2);
-    }
-
-    @Test
     void singleCoordinatorRefusesToStartWithoutItsLog() throws IOException {
         startCluster(1);
         createUser(0, "acknowledged");
@@ -187,7 +164,7 @@ class RejoinTest extends RaftCatalogTestBase {
         for (Path file : cluster.listFiles(0, "log_")) {
             Files.delete(file);
         }
-        assertThatThrownBy(() -> cluster.startNodes(0)).hasMessageContaining("was committed");
+        assertThatThrownBy(() -> cluster.startNodes(0)).hasMessageContaining("may have been acknowledged");
     }
 
     private boolean hasPurgedLog(int id) throws IOException {

@@ -1,0 +1,90 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.common.io.MoreFiles;
+import io.arimadb.rpc.MessageFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.protocol.RaftGroupId;
+
+/** The layout of {@code DATA_DIR/catalog}, including the part that Ratis defines. */
+record CatalogFiles(Path directory) {
+    static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+    static CatalogFiles inDataDirectory(Path dataDirectory) {
+        return new CatalogFiles(dataDirectory.toAbsolutePath().resolve("catalog"));
+    }
+
+    Path getHistoryFile() {
+        return directory.resolve("disk-history");
+    }
+
+    Path getSyncedIndexFile() {
+        return directory.resolve("synced-index");
+    }
+
+    /** Returns the file with the position at which {@link OfflineRecovery} last continued this catalog. */
+    Path getRecoveryFile() {
+        return directory.resolve("recovery");
+    }
+
+    Path getTemporarySnapshotFile() {
+        return directory.resolve("snapshot.tmp");
+    }
+
+    Path getRaftDirectory() {
+        return directory.resolve("raft");
+    }
+
+    Path getGroupDirectory() {
+        return getRaftDirectory().resolve(GROUP_ID.getUuid().toString());
+    }
+
+    Path getSegmentDirectory() {
+        return getGroupDirectory().resolve("current");
+    }
+
+    Path getSnapshotDirectory() {
+        return getGroupDirectory().resolve("sm");
+    }
+
+    /** Returns a new name, such as {@code raft.corrupt-TIME}, under which to keep the Raft directory. */
+    Path createBackupPath(String label) {
+        return directory.resolve("raft.%s-%d".formatted(label, System.currentTimeMillis()));
+    }
+
+    /** Copies the Raft directory durably, and returns the copy. */
+    Path copyRaftDirectory(String label) throws IOException {
+        Path source = getRaftDirectory();
+        Path target = createBackupPath(label);
+        for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
+            // Closing any descriptor of the lock file would release this process's lock on it.
+            if (!path.equals(getLockFile())) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+        syncTree(target);
+        return target;
+    }
+
+    /** Returns the file that Ratis locks while it runs. */
+    Path getLockFile() {
+        return getGroupDirectory().resolve("in_use.lock");
+    }
+
+    /** Syncs {@code root}, which is in the catalog's directory, with everything in it. */
+    void syncTree(Path root) throws IOException {
+        for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(root)) {
+            if (!path.equals(getLockFile())) {
+                MessageFile.syncPath(path);
+            }
+        }
+        MessageFile.syncPath(directory);
+    }
+
+    static List<Path> listFiles(Path parent) throws IOException {
+        return Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.of();
+    }
+}

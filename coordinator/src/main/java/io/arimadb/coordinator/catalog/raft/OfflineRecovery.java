@@ -1,0 +1,104 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogRecovery;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.CatalogPosition;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * Continues the cluster from the catalog of one stopped coordinator. It appends a snapshot whose term and index exceed
+ * all earlier ones, so that ordinary Raft then elects this coordinator and replaces the others' logs, whatever they hold.
+ */
+public final class OfflineRecovery implements AutoCloseable {
+    private final CatalogFiles files;
+    private final FileChannel lockChannel;
+    private final StoredLog log;
+    private final CatalogState survivingState;
+
+    private OfflineRecovery(CatalogFiles files, FileChannel lockChannel) throws IOException {
+        this.files = files;
+        this.lockChannel = lockChannel;
+        if (lockChannel.tryLock() == null) {
+            throw createRefusal("the coordinator of %s is running; stop all coordinators first", files);
+        }
+        log = new StoredLog(files);
+        survivingState = log.replayEntries();
+        if (survivingState.getClusterId().isEmpty()) {
+            throw createRefusal("%s holds no readable catalog; use another coordinator's directory", files);
+        }
+    }
+
+    /** Reads the catalog, and keeps its coordinator from starting until this is closed. */
+    public static OfflineRecovery open(Path dataDirectory) throws IOException {
+        CatalogFiles files = CatalogFiles.inDataDirectory(dataDirectory);
+        if (!Files.isDirectory(files.getGroupDirectory())) {
+            throw createRefusal("%s holds no catalog; expected the --data-dir of one coordinator", files);
+        }
+        FileChannel lockChannel =
+                FileChannel.open(files.getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            return new OfflineRecovery(files, lockChannel);
+        } catch (IOException | RuntimeException e) {
+            lockChannel.close();
+            throw e;
+        }
+    }
+
+    public CatalogState getSurvivingState() {
+        return survivingState;
+    }
+
+    /** Returns the number of entries that this disk once held durably and that cannot be read. */
+    public long countUnreadableEntries() throws IOException {
+        return Math.max(
+                0,
+                LogSyncer.readSyncedIndex(files).orElse(-1L)
+                        - log.getLastEntry().getIndex());
+    }
+
+    /**
+     * Returns the state that {@link #installState} would continue from. Terms grow more slowly than the clock's
+     * milliseconds and log indexes than its microseconds, so the clock exceeds those that no witness has reported.
+     */
+    public CatalogState createRecoveredState(CatalogPosition latestWitnessed) {
+        Instant now = Instant.now();
+        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+        return CatalogRecovery.createRecoveredState(
+                survivingState,
+                Longs.max(now.toEpochMilli(), log.getLastEntry().getTerm(), latestWitnessed.getTerm()) + 1,
+                Longs.max(timeMicros, log.getLastEntry().getIndex(), latestWitnessed.getLogIndex()) + 1,
+                RaftNode.createNonce(),
+                timeMicros);
+    }
+
+    /** Takes effect atomically, and returns the directory with a copy of the original files. */
+    public Path installState(CatalogState recoveredState) throws IOException {
+        Path backup = files.copyRaftDirectory("before-recovery");
+        CatalogPosition position = recoveredState.getLineage().position();
+        CatalogPositions.FILE_FORMAT.replaceFile(files.getRecoveryFile(), position);
+        MessageFile.createDirectories(files.getSnapshotDirectory());
+        SnapshotFiles.publishSnapshot(
+                files, RollbackGuard.toEntry(position), SnapshotFiles.writeSnapshot(files, recoveredState));
+        return backup;
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private static ArimadbException createRefusal(String format, CatalogFiles files) {
+        return new ArimadbException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, format.formatted(files.directory()));
+    }
+}

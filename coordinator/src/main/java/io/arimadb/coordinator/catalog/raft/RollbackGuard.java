@@ -1,0 +1,114 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.common.collect.Maps;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.WitnessReports;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Keeps a catalog that lacks a witnessed commit from being elected, from answering, and from overwriting a log that has
+ * the commit. The witnesses are the workers and the coordinators themselves. Thread-safe.
+ */
+final class RollbackGuard {
+    private static final String ADVICE = "if no coordinator has that commit, run 'arimadb recover'";
+
+    private final int coordinatorId;
+    private final DiskHistoryStore history;
+    private final WitnessReports reports;
+    private final Supplier<CatalogState> localState;
+    private volatile Map<String, CatalogPosition> contradictingReports = Map.of();
+
+    RollbackGuard(
+            int coordinatorId, DiskHistoryStore history, WitnessReports reports, Supplier<CatalogState> localState) {
+        this.coordinatorId = coordinatorId;
+        this.history = history;
+        this.reports = reports;
+        this.localState = localState;
+    }
+
+    /** Returns the reports that the local state does not account for, by witness. */
+    Map<String, CatalogPosition> getOpenReports() {
+        reports.reportPosition(getWitnessName(coordinatorId), history.getPosition());
+        return reports.getOpenReports(history.getClusterId());
+    }
+
+    /** Returns what to tell the peers. */
+    Map<String, CatalogPosition> getWitnessedPositions() {
+        Map<String, CatalogPosition> positions = new HashMap<>();
+        findLatest(getOpenReports()).ifPresent(report -> positions.put(report.getKey(), report.getValue()));
+        positions.put(getWitnessName(coordinatorId), history.getPosition());
+        return positions;
+    }
+
+    void mergeReports(CoordinatorStatus peer) {
+        peer.getWitnessedPositionsMap().forEach(reports::reportPosition);
+    }
+
+    /** Returns an entry that the log of every rightful leader reaches. */
+    TermIndex getWitnessedEntry() {
+        return findLatest(getOpenReports())
+                .map(report -> toEntry(report.getValue()))
+                .orElse(TermIndex.INITIAL_VALUE);
+    }
+
+    /** Records the result of a linearizable read, which includes whatever was committed before it began. */
+    void verifyRead(Map<String, CatalogPosition> earlierReports, CatalogState state) {
+        Map<String, CatalogPosition> contradicting = filterContradicting(earlierReports, state);
+        if (!contradicting.isEmpty()) {
+            contradictingReports = contradicting;
+        }
+    }
+
+    /** Describes the rollback that a read has revealed, until a recovery accepts it. */
+    Optional<String> findRollback() {
+        return findLatest(filterContradicting(contradictingReports, localState.get()))
+                .map(report ->
+                        "the catalog was rolled back: %s, which the catalog lacks; stop the coordinators and run 'arimadb recover' on the one with the latest disk"
+                                .formatted(describeReport(report)));
+    }
+
+    /** Describes a witnessed commit that a log ending at {@code lastEntry} does not reach. */
+    Optional<String> findMissingCommit(TermIndex lastEntry) {
+        return findLatest(getOpenReports())
+                .filter(report -> toEntry(report.getValue()).compareTo(lastEntry) > 0)
+                .map(report -> "this log lags or was rolled back: it ends at index %d, and %s; %s"
+                        .formatted(lastEntry.getIndex(), describeReport(report), ADVICE));
+    }
+
+    /** For a leader that has applied all earlier terms: returns whether the follower holds commits of another history. */
+    boolean hasDiverged(int followerId) {
+        CatalogPosition position = getOpenReports().get(getWitnessName(followerId));
+        return position != null
+                && position.getIncarnation()
+                        != localState.get().getLineage().position().getIncarnation();
+    }
+
+    static TermIndex toEntry(CatalogPosition position) {
+        return TermIndex.valueOf(position.getTerm(), position.getLogIndex());
+    }
+
+    private static Map<String, CatalogPosition> filterContradicting(
+            Map<String, CatalogPosition> positions, CatalogState state) {
+        return Maps.filterValues(positions, position -> !state.getLineage().accountsFor(position));
+    }
+
+    private static Optional<Map.Entry<String, CatalogPosition>> findLatest(Map<String, CatalogPosition> positions) {
+        return positions.entrySet().stream().max(Map.Entry.comparingByValue(CatalogPositions.ORDER));
+    }
+
+    private static String describeReport(Map.Entry<String, CatalogPosition> report) {
+        return "%s has seen the commit at %s"
+                .formatted(report.getKey(), CatalogPositions.describePosition(report.getValue()));
+    }
+
+    private static String getWitnessName(int id) {
+        return "coordinator " + id;
+    }
+}

@@ -1,0 +1,72 @@
+package io.arimadb.coordinator.recovery;
+
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes what a recovery keeps and loses, for the operator who has to accept it. */
+public final class LossReport {
+    private LossReport() {}
+
+    /** Returns lines of text. {@code unreadableEntryCount} counts the entries that the survivor's own log has lost. */
+    public static List<String> describeLoss(
+            CatalogState survivor, CatalogState recovered, long unreadableEntryCount, WorkerSurvey survey) {
+        List<String> lines = new ArrayList<>();
+        CatalogPosition position = survivor.getLineage().position();
+        lines.add("Kept: %d tables and %d searches of cluster %s, as of %s."
+                .formatted(
+                        survivor.getTables().size(),
+                        survivor.getSearches().size(),
+                        survivor.getClusterId(),
+                        position.getIncarnation() == 0
+                                ? "log index " + survivor.getLogIndex()
+                                : CatalogPositions.describePosition(position)));
+        if (unreadableEntryCount > 0) {
+            lines.add("Lost: the next %d entries of this log, which cannot be read.".formatted(unreadableEntryCount));
+        }
+        lines.add(
+                survivor.getLineage().accountsFor(survey.latestPosition())
+                        ? "Unknown: no worker that answered has seen another commit, but workers lag by about a second."
+                        : "Lost: all other writes, user changes and searches, at least up to %s."
+                                .formatted(CatalogPositions.describePosition(survey.latestPosition())));
+        survivor.getTables().forEach(table -> lines.addAll(describeMissingRows(table, survey)));
+        long orphanCount = survey.storedBlockIds().stream()
+                .filter(blockId -> recovered.getReplicas(blockId).isEmpty() && !recovered.isGarbage(blockId))
+                .count();
+        if (orphanCount > 0) {
+            lines.add("Lost: %d blocks that later transactions wrote. Their files stay on the workers, in no table."
+                    .formatted(orphanCount));
+        }
+        survey.failures().forEach(failure -> lines.add("Unknown: no answer from " + failure));
+        return lines;
+    }
+
+    private static List<String> describeMissingRows(TableSnapshot table, WorkerSurvey survey) {
+        List<BlockEntry> missingBlocks = table.getBlocks().stream()
+                .filter(block -> !survey.storedBlockIds().contains(block.id()))
+                .toList();
+        if (missingBlocks.isEmpty()) {
+            return List.of();
+        }
+        List<String> lines = new ArrayList<>();
+        lines.add("%s: %d rows of table \"%s\", whose blocks are on no worker that answered. Their time ranges:"
+                .formatted(
+                        survey.failures().isEmpty() ? "Lost" : "Unknown",
+                        missingBlocks.stream().mapToLong(BlockEntry::rowCount).sum(),
+                        table.name()));
+        ColumnType timeType = table.schema().getTimeColumn().type();
+        for (KeyRange range :
+                new KeyRangeSet(missingBlocks.stream().map(BlockEntry::keyRange).toList()).ranges()) {
+            lines.add(
+                    "  %s to %s".formatted(timeType.formatKey(range.firstKey()), timeType.formatKey(range.lastKey())));
+        }
+        return lines;
+    }
+}

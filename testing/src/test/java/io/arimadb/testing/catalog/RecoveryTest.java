@@ -1,0 +1,189 @@
+package io.arimadb.testing.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.server.Health;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.Programs;
+import io.arimadb.testing.commands.Arimadb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Rolls back the catalog of real processes while the worker keeps running with the later blocks and chunks. */
+class RecoveryTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final String FIT_QUERY =
+            "SELECT mean, log_likelihood FROM arima_fit('%s', 'value', '(1,0,0)', chunk_rows => 1024)";
+
+    private ProcessCluster cluster;
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void recoveryFromAStoppedFollowerKeepsItsRowsAndFitsOnlyThem() throws Exception {
+        cluster = ProcessCluster.start(3, 1);
+        createTable();
+        for (int block = 0; block < 6; block++) {
+            insertRows(0, block * 500, block * 500 + 499, 0);
+        }
+        ProcessNode survivor = cluster.getCoordinators().get(2);
+        assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly("3000");
+        survivor.kill();
+        correctRows(0, 1000);
+        insertRows(0, 3000, 3499, 0);
+        insertRows(0, 3500, 3999, 0);
+        insertRows(0, 4000, 4499, 0);
+        List<String> lostModel = runSql(0, FIT_QUERY.formatted("load"));
+        await().atMost(TIMEOUT).until(() -> runSql(0, "SELECT block_count FROM arimadb_tables"), List.of("1")::equals);
+        assertThat(runRecover(cluster.getCoordinators().getFirst()).stderr()).contains("is running");
+        cluster.getCoordinators().forEach(ProcessNode::kill);
+        eraseDisk(cluster.getCoordinators().get(1));
+
+        String report = runRecover(survivor, "--accept-loss").checkSuccess();
+        cluster.startStoppedNodes();
+
+        assertThat(report)
+                .contains("Kept: 1 tables and 0 searches", "Lost: all other writes", "Lost: 5 blocks", "Recovered.")
+                .doesNotContain("rows of table");
+        correctRows(1, -10);
+        runSql(1, "CREATE TABLE expected (ts bigint, value double precision)");
+        runSql(1, "INSERT INTO expected SELECT ts, value FROM load");
+        assertThat(runSql(0, "SELECT count(value), max(value) < 100 FROM load")).containsExactly("3000", "t");
+        assertThat(runSql(2, FIT_QUERY.formatted("load")))
+                .isEqualTo(runSql(2, FIT_QUERY.formatted("expected")))
+                .isNotEqualTo(lostModel);
+    }
+
+    @Test
+    void restoredSingleCoordinatorWaitsUntilTheLossIsAccepted() throws Exception {
+        cluster = ProcessCluster.start(1, 1);
+        ProcessNode coordinator = cluster.getCoordinators().getFirst();
+        ProcessNode worker = cluster.getWorkers().getFirst();
+        createTable();
+        insertRows(0, 0, 499, 0);
+        Path firstBlock = listBlockFiles().getFirst();
+        insertRows(0, 500, 999, 0);
+        coordinator.kill();
+        Map<Path, byte[]> backup = new HashMap<>();
+        for (Path file : listFiles(coordinator)) {
+            backup.put(file, Files.readAllBytes(file));
+        }
+        cluster.startStoppedNodes();
+        Instant restartTime = Instant.now();
+        insertRows(0, 1000, 1499, 0);
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> readWitnessedTime(worker).isAfter(restartTime));
+        coordinator.kill();
+        worker.kill();
+        // As if the lost history had compacted and swept it.
+        Files.delete(firstBlock);
+        List<Path> blockFiles = listBlockFiles();
+        eraseDisk(coordinator);
+        for (var file : backup.entrySet()) {
+            MoreFiles.createParentDirectories(file.getKey());
+            Files.write(file.getKey(), file.getValue());
+        }
+
+        worker.restart();
+        coordinator.restart();
+
+        await().atMost(TIMEOUT)
+                .until(() -> Health.fetch(
+                                LocalCluster.HOST, coordinator.getSpec().httpPort())
+                        .status()
+                        .contains("rolled back"));
+        assertThatThrownBy(() -> runSql(0, "SELECT count(*) FROM load"))
+                .hasMessageContaining("arimadb recover")
+                .hasFieldOrPropertyWithValue("SQLState", "57P03");
+        coordinator.kill();
+        assertThat(runRecover(coordinator).checkSuccess())
+                .contains("Lost: 500 rows of table \"load\"", "  0 to 499", "Lost: 1 blocks", "Nothing was changed");
+        runRecover(coordinator, "--accept-loss").checkSuccess();
+        cluster.startStoppedNodes();
+        insertRows(0, 2000, 2499, 0);
+        assertThat(runSql(0, "SELECT count(value) FROM load WHERE ts >= 500")).containsExactly("1000");
+        assertThat(listBlockFiles()).containsAll(blockFiles);
+    }
+
+    private static Instant readWitnessedTime(ProcessNode worker) throws IOException {
+        CatalogPosition position = CatalogPositions.FILE_FORMAT.readMessage(
+                worker.getDataDirectory().resolve("catalog-position"));
+        return Instant.EPOCH.plus(position.getTimeMicros(), ChronoUnit.MICROS);
+    }
+
+    private void createTable() throws SQLException {
+        runSql(0, "CREATE TABLE load (ts bigint, value double precision)");
+    }
+
+    /** Commits one version of the table, as any other correction of the same rows does. */
+    private void correctRows(int coordinatorId, int level) throws SQLException {
+        runSql(
+                coordinatorId,
+                "BEGIN; DELETE FROM load WHERE ts < 500; %s; COMMIT".formatted(createInsert(0, 499, level)));
+    }
+
+    private void insertRows(int coordinatorId, int firstKey, int lastKey, int level) throws SQLException {
+        runSql(coordinatorId, createInsert(firstKey, lastKey, level));
+    }
+
+    private static String createInsert(int firstKey, int lastKey, int level) {
+        Random random = new Random(firstKey);
+        return IntStream.rangeClosed(firstKey, lastKey)
+                .mapToObj(key -> "(%d, %s)".formatted(key, level + random.nextGaussian()))
+                .collect(Collectors.joining(", ", "INSERT INTO load VALUES ", ""));
+    }
+
+    private List<Path> listBlockFiles() throws IOException {
+        return listFiles(cluster.getWorkers().getFirst()).stream()
+                .filter(file -> file.toString().endsWith(".block"))
+                .toList();
+    }
+
+    private static List<Path> listFiles(ProcessNode node) throws IOException {
+        try (Stream<Path> paths = Files.walk(node.getDataDirectory())) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    private static void eraseDisk(ProcessNode node) throws IOException {
+        MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private static Programs.Result runRecover(ProcessNode node, String... options) throws IOException {
+        return Arimadb.runCommand(
+                Map.of(), String.join(" ", Lists.asList("recover", options)), "--data-dir", node.getDataDirectory());
+    }
+
+    @CanIgnoreReturnValue
+    private List<String> runSql(int coordinatorId, String sql) throws SQLException {
+        return Queries.runSql(cluster, coordinatorId, sql);
+    }
+}

@@ -1,0 +1,91 @@
+package io.arimadb.testing.fault;
+
+import static io.arimadb.testing.catalog.Queries.runSql;
+import static io.arimadb.testing.catalog.Queries.waitForLeader;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.cli.server.Health;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.TestLaunchSettings;
+import io.arimadb.testing.hook.FileChannelHook;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A node whose fsync does not return must say so, and must not hold up the others. */
+class DiskStallTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    private static DiskHooks disks;
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        disks = new DiskHooks();
+        cluster = ProcessCluster.start(new ClusterOptions(0, 3, 1, 2, null), new TestLaunchSettings() {
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                return disks.getJavaOptions(node);
+            }
+        });
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+        disks.close();
+    }
+
+    @Test
+    void stalledLeaderIsReplacedAndRejoins() throws SQLException {
+        int leaderId = waitForLeader(cluster);
+        int followerId = (leaderId + 1) % 3;
+        ProcessNode leader = cluster.getCoordinators().get(leaderId);
+
+        try (var _ = disks.startFault(List.of(leader), FileChannelHook.STALLED)) {
+            runSql(cluster, followerId, "CREATE TABLE during_leader_stall (ts bigint)");
+
+            assertThat(getHealth(leader)).startsWith("disk stalled");
+            assertThat(getHealth(cluster.getCoordinators().get(followerId))).isEqualTo("ok");
+            assertThatThrownBy(() -> runSql(cluster, leaderId, "SELECT count(*) FROM during_leader_stall"))
+                    .hasMessageContaining("disk stalled");
+        }
+
+        await().atMost(TIMEOUT).until(leader::isHealthy);
+        assertThat(runSql(cluster, leaderId, "SELECT count(*) FROM during_leader_stall"))
+                .containsExactly("0");
+    }
+
+    @Test
+    void stalledFollowerAndWorkerReportItWithoutAnElection() throws SQLException {
+        int leaderId = waitForLeader(cluster);
+        String termQuery = "SELECT term FROM arimadb_coordinators WHERE role = 'leader'";
+        List<String> term = runSql(cluster, leaderId, termQuery);
+        List<ProcessNode> nodes = List.of(
+                cluster.getCoordinators().get((leaderId + 1) % 3),
+                cluster.getWorkers().getFirst());
+
+        try (var _ = disks.startFault(nodes, FileChannelHook.STALLED)) {
+            runSql(cluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
+            await().atMost(TIMEOUT)
+                    .until(() -> nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
+        }
+
+        await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));
+        assertThat(runSql(cluster, leaderId, termQuery)).isEqualTo(term);
+    }
+
+    private static String getHealth(ProcessNode node) {
+        return Health.fetch(LocalCluster.HOST, node.getSpec().httpPort()).status();
+    }
+}
