@@ -44,8 +44,7 @@ public final class Coordinator implements AutoCloseable {
             membership = new HeartbeatMembership(catalog);
             services.add(new MembershipService(catalog, membership, workerDirectory));
             BlockClient blockClient = new BlockClient(workerDirectory, membership);
-            BlockPlacement placement = new BlockPlacement(
-                    catalog, membership, workerDirectory.getScheduler().getHealth());
+            BlockPlacement placement = new BlockPlacement(catalog, membership, workerDirectory.getScheduler());
             tables = new ReplicatedTables(catalog, blockClient, placement);
             closeActions.push(tables::close);
             maintenance = new Maintenance(catalog, membership, workerDirectory, placement, catalog::getCoordinators);

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.collect.Sets;
-import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.block.BlockMessages;
@@ -43,7 +42,9 @@ final class InventoryReader {
                 }
             }
         });
-        return TaskGroup.mapConcurrently(
+        return context
+                .getScheduler()
+                .mapConcurrently(
                         workers,
                         worker ->
                                 readInventory(context, state, worker, recordedIds.getOrDefault(worker.id(), Set.of())))

@@ -72,7 +72,7 @@ final class InventoryTracker {
                 Math.max(MIN_LISTING_INTERVAL.toNanos(), LISTING_INTERVAL_PER_WORKER.toNanos() * workers.size());
         Set<Long> openIds = getOpenTransactionIds(context.catalog().getLocalState());
         // A random order keeps unresponsive workers from taking the whole limit in every round.
-        Collections.shuffle(workers);
+        Collections.shuffle(workers, context.getScheduler().getRandom());
         return workers.stream()
                 .filter(worker -> worker.live() && isDue(worker, intervalNanos, openIds))
                 .limit(MAX_LISTINGS_PER_ROUND)

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableMap;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -29,7 +30,12 @@ public final class Maintenance implements Catalog.LeaderService {
             WorkerDirectory directory,
             BlockPlacement placement,
             Supplier<List<CoordinatorRow>> coordinators) {
-        this.context = new MaintenanceContext(catalog, membership, directory, Ticker.systemTicker());
+        this.context = new MaintenanceContext(catalog, membership, directory, new Ticker() {
+            @Override
+            public long read() {
+                return directory.getScheduler().getClock().getNanos();
+            }
+        });
         this.placement = placement;
         this.coordinators = coordinators;
     }
@@ -45,12 +51,22 @@ public final class Maintenance implements Catalog.LeaderService {
         return view.describeTables();
     }
 
+    /**
+     * Returns the work of one epoch by name. Each element is repeated by a thread of its own, and returns whether its
+     * next round should follow soon.
+     */
+    public ImmutableMap<String, BooleanSupplier> createRounds(long epoch) {
+        return ImmutableMap.of(
+                "replica management", new ReplicaManager(context, epoch)::runRound,
+                "compaction", new TableCompactor(context, placement, epoch)::runRound,
+                "transaction cleanup", new OrphanedTransactions(context, coordinators, epoch)::runRound);
+    }
+
     @Override
     public Catalog.Registration start(long epoch) {
-        List<BackgroundLoop> loops = List.of(
-                startRounds("replica management", new ReplicaManager(context, epoch)::runRound),
-                startRounds("compaction", new TableCompactor(context, placement, epoch)::runRound),
-                startRounds("transaction cleanup", new OrphanedTransactions(context, coordinators, epoch)::runRound));
+        List<BackgroundLoop> loops = createRounds(epoch).entrySet().stream()
+                .map(round -> startRounds(round.getKey(), round.getValue()))
+                .toList();
         return () -> loops.forEach(BackgroundLoop::stop);
     }
 

@@ -8,11 +8,17 @@ import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.function.LongFunction;
 
 /** The services that all maintenance tasks use. */
 record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirectory directory, Ticker ticker) {
+    /** Maintenance takes its threads and random numbers from here, so that a simulation can replay it. */
+    Scheduler getScheduler() {
+        return directory.getScheduler();
+    }
+
     BlockServiceGrpc.BlockServiceBlockingStub createStub(int workerId, Duration timeout) {
         return BlockServiceGrpc.newBlockingStub(directory.getChannel(workerId)).withDeadlineAfter(timeout);
     }

@@ -3,7 +3,7 @@ package io.arimadb.coordinator.maintenance;
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.SegmentUsage;
-import io.arimadb.rpc.scheduler.WorkerHealth;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +14,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Decides which copies to make and which replicas to drop. A replica is dropped only after its replacement is available. */
@@ -26,6 +26,7 @@ final class RepairPlanner {
 
     private final ReplicaView view;
     private final Set<Integer> failedWorkerIds;
+    private final RandomGenerator random;
     private final int replicationFactor;
     private final Set<Integer> writableIds = new HashSet<>();
     private final NavigableSet<Integer> idsWithFreeDisk = new TreeSet<>();
@@ -38,12 +39,15 @@ final class RepairPlanner {
      *
      * @param failedWorkerIds the workers that have been down for so long that their replicas are replaced
      */
-    RepairPlanner(ReplicaView view, Set<Integer> failedWorkerIds, WorkerHealth health) {
+    RepairPlanner(ReplicaView view, Set<Integer> failedWorkerIds, Scheduler scheduler) {
+        this.random = scheduler.getRandom();
         this.view = view;
         this.failedWorkerIds = failedWorkerIds;
         replicationFactor = view.getState().getReplicationFactor();
         for (WorkerStatus worker : view.getWorkers().values()) {
-            if (worker.isWritable() && view.hasInventory(worker.id()) && !health.isPenalized(worker.id())) {
+            if (worker.isWritable()
+                    && view.hasInventory(worker.id())
+                    && !scheduler.getHealth().isPenalized(worker.id())) {
                 writableIds.add(worker.id());
                 double budgetBytes = worker.segments().stream()
                         .mapToDouble(SegmentUsage::getDiskBudgetBytes)
@@ -61,7 +65,7 @@ final class RepairPlanner {
         view.getState().getAllReplicas().forEach((blockId, replicas) -> {
             if (countRetainedReplicas(blockId, replicas) < replicationFactor) {
                 List<Integer> sources = new ArrayList<>(view.listAvailableReplicas(blockId));
-                Collections.shuffle(sources);
+                Collections.shuffle(sources, random);
                 sources.addAll(view.listUnrecordedCopies(blockId));
                 if (!sources.isEmpty()) {
                     chooseTarget(blockId, replicas)
@@ -124,8 +128,6 @@ final class RepairPlanner {
                 .filter(workerId -> !replicas.contains(workerId))
                 .limit(TARGET_CHOICE_COUNT)
                 .toList();
-        return choices.isEmpty()
-                ? Optional.empty()
-                : Optional.of(choices.get(ThreadLocalRandom.current().nextInt(choices.size())));
+        return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(random.nextInt(choices.size())));
     }
 }

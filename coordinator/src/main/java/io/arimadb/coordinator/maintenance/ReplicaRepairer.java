@@ -2,7 +2,6 @@ package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
-import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.maintenance.RepairPlanner.BlockCopy;
@@ -43,17 +42,18 @@ final class ReplicaRepairer {
         this.context = context;
         this.tracker = tracker;
         this.epoch = epoch;
-        this.targetHealth = context.directory().getScheduler().getHealth();
+        this.targetHealth = context.getScheduler().getHealth();
     }
 
     /** Runs one batch of repairs, and returns whether it changed anything. */
     boolean repairReplicas(Set<Integer> failedWorkerIds) {
-        RepairPlanner planner = new RepairPlanner(tracker.createView(), failedWorkerIds, targetHealth);
+        RepairPlanner planner = new RepairPlanner(tracker.createView(), failedWorkerIds, context.getScheduler());
         List<ReplicaChange> changes = new ArrayList<>(planner.planRemovals());
         if (changes.isEmpty()) {
             Map<Integer, List<BlockCopy>> copiesByTarget = planner.planCopies().stream()
                     .collect(Collectors.groupingBy(BlockCopy::targetWorkerId, LinkedHashMap::new, Collectors.toList()));
-            TaskGroup.mapConcurrently(
+            context.getScheduler()
+                    .mapConcurrently(
                             copiesByTarget.values().stream()
                                     .limit(MAX_TARGET_COUNT)
                                     .toList(),
@@ -74,7 +74,7 @@ final class ReplicaRepairer {
     private List<ReplicaChange> copyBlocks(List<BlockCopy> copies) {
         List<ReplicaChange> changes = new ArrayList<>();
         int targetId = copies.getFirst().targetWorkerId();
-        Stopwatch stopwatch = Stopwatch.createStarted();
+        Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
         String lastFailure = "";
         for (BlockCopy copy : copies) {
             try {

@@ -10,13 +10,13 @@ import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.rpc.scheduler.WorkerHealth;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,15 +36,16 @@ public final class BlockPlacement {
     private final Membership membership;
     private final WorkerHealth health;
     /** One round-robin cursor per table name: a shared one would unbalance tables that are written concurrently. */
-    private final LoadingCache<String, AtomicLong> cursors = CacheBuilder.newBuilder()
-            .maximumSize(MAX_CURSOR_COUNT)
-            .build(CacheLoader.from(
-                    () -> new AtomicLong(ThreadLocalRandom.current().nextInt())));
+    private final LoadingCache<String, AtomicLong> cursors;
 
-    public BlockPlacement(Catalog catalog, Membership membership, WorkerHealth health) {
+    public BlockPlacement(Catalog catalog, Membership membership, Scheduler scheduler) {
         this.catalog = catalog;
         this.membership = membership;
-        this.health = health;
+        this.health = scheduler.getHealth();
+        this.cursors = CacheBuilder.newBuilder()
+                .maximumSize(MAX_CURSOR_COUNT)
+                .build(CacheLoader.from(
+                        () -> new AtomicLong(scheduler.getRandom().nextInt())));
     }
 
     /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. */

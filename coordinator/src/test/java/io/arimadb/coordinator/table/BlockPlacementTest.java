@@ -9,9 +9,9 @@ import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.SegmentUsage;
-import io.arimadb.rpc.scheduler.SystemClock;
-import io.arimadb.rpc.scheduler.WorkerHealth;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +56,8 @@ class BlockPlacementTest {
                 .mapToObj(id -> new WorkerStatus(
                         id, new NodeAddress("127.0.0.1", id), isLive.test(id), false, 1, 1, 0, segments))
                 .toList());
-        BlockPlacement placement =
-                new BlockPlacement(new InMemoryCatalog(3), membership, new WorkerHealth(SystemClock.INSTANCE));
+        BlockPlacement placement = new BlockPlacement(
+                new InMemoryCatalog(3), membership, new WorkerDirectory(new RpcChannels(null)).getScheduler());
         List<List<Integer>> replicaLists = new ArrayList<>();
         for (int sequence = 0; sequence < BLOCKS_PER_WORKER * workerCount; sequence++) {
             replicaLists.add(

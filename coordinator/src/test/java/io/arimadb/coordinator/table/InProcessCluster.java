@@ -57,8 +57,7 @@ public final class InProcessCluster implements AutoCloseable {
         catalog = new InMemoryCatalog(replicationFactor);
         membership = new HeartbeatMembership(catalog);
         client = new BlockClient(new WorkerDirectory(channels), membership);
-        placement =
-                new BlockPlacement(catalog, membership, client.getScheduler().getHealth());
+        placement = new BlockPlacement(catalog, membership, client.getScheduler());
         tables = new ReplicatedTables(catalog, client, placement);
         server =
                 RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));

@@ -1,6 +1,7 @@
 package io.arimadb.rpc.scheduler;
 
 import com.google.common.util.concurrent.ListenableFuture;
+import java.util.concurrent.Future;
 
 /** Monotonic time and timers, which a simulation replaces. Thread-safe. */
 public interface Clock {
@@ -9,4 +10,7 @@ public interface Clock {
 
     /** Returns a future that succeeds after {@code delayNanos}, unless it is canceled. Its listeners must not block. */
     ListenableFuture<?> startTimer(long delayNanos);
+
+    /** Is called before a thread waits for {@code future}. Virtual time, unlike real time, must then be advanced. */
+    default void advanceUntilDone(Future<?> future) {}
 }

@@ -7,11 +7,13 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.scheduler.QuorumJob.Candidate;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -70,7 +72,19 @@ public final class Scheduler {
 
     /** Waits for {@link #startJob}, and cancels the job if the calling thread is interrupted. */
     public void runJob(Job job, RetryPolicy policy) {
-        Blocking.awaitOrCancel(startJob(job, policy));
+        await(startJob(job, policy));
+    }
+
+    /** Applies the blocking {@code function} to all inputs at once, and returns the results in order. */
+    public <I, T> List<T> mapConcurrently(Collection<I> inputs, Function<I, T> function) {
+        List<ListenableFuture<T>> calls = inputs.stream()
+                .map(input -> startBlockingCall(() -> function.apply(input)))
+                .toList();
+        try {
+            return await(Futures.allAsList(calls));
+        } finally {
+            calls.forEach(call -> call.cancel(true));
+        }
     }
 
     /** Runs {@code call} on the executor. Canceling the future interrupts it. */
@@ -88,7 +102,7 @@ public final class Scheduler {
                 return result;
             } catch (ArimadbException e) {
                 Blocking.checkInterrupted();
-                Blocking.awaitOrCancel(clock.startTimer(backoff.recordFailure(e)));
+                await(clock.startTimer(backoff.recordFailure(e)));
             }
         }
     }
@@ -125,6 +139,11 @@ public final class Scheduler {
 
     ArimadbException decodeFailure(Throwable failure) {
         return failureDecoder.apply(failure);
+    }
+
+    private <T> T await(Future<T> future) {
+        clock.advanceUntilDone(future);
+        return Blocking.awaitOrCancel(future);
     }
 
     private <T> T callAnyCandidate(List<Candidate<T>> candidates, Duration hedgeDelay) {

@@ -18,7 +18,7 @@ public final class WorkerHealth {
     private final Map<Integer, Penalty> penalties = new ConcurrentHashMap<>();
     private final Multiset<Integer> stragglerWorkerIds = ConcurrentHashMultiset.create();
 
-    public WorkerHealth(Clock clock) {
+    WorkerHealth(Clock clock) {
         this.clock = clock;
     }
 
