@@ -29,7 +29,7 @@ status a second with each peer, and syncs one small file a second while the log 
 
 B's disk is rolled back, every peer that saw B's later state is down for more than 5 s, and a lagging peer is up. B and C
 then hold exactly what they would hold if A had been destroyed before the write, and in that case they must proceed.
-Records are up to a second old, except that a new boot is saved as soon as a peer hears of it.
+The workers now tell the two cases apart ([rollback.md](rollback.md)). Records are up to a second old, except that a new boot is saved as soon as a peer hears of it.
 
 ## Details that were wrong at first
 
@@ -41,6 +41,9 @@ Records are up to a second old, except that a new boot is saved as soon as a pee
 - The leader keeps the old match index of a wiped follower, so with no new writes it never sends the missing entries.
 - Any checksum failure discarded the log. But power loss can tear the last entry on every node at once, which would have
   left no intact majority. The log is now cut at the damage, and discarded only if that loses a recorded commit.
+  That record was too old to be safe: see [log-damage.md](log-damage.md).
+- The saved cluster id was compared on loading but not restored, so after a restart a disk accepted any cluster's messages
+  until it had applied an entry.
 
 ## A full disk
 
@@ -64,5 +67,5 @@ is healthy.
 
 The test that corrupts a snapshot hung in one of seven runs of the whole suite. The node's updater thread was spinning on a
 log entry that had been purged, so it had started without its snapshot. Ratis reports "no snapshot" when the MD5 file beside
-it does not parse, and whether a damaged digest still parses varies with the digest. A snapshot file that Ratis does not
-return now counts as corrupt, and the test also covers an unreadable digest directly.
+it does not parse, and whether a damaged digest still parses varies with the digest. A snapshot has its own checksum, so
+startup now verifies that and rewrites a damaged digest. The test also covers an unreadable digest directly.

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** The composition root of a coordinator process. */
 public final class Coordinator implements AutoCloseable {
@@ -72,6 +73,11 @@ public final class Coordinator implements AutoCloseable {
     /** Returns whether this coordinator has joined its cluster and knows a leader. */
     public boolean isReady() {
         return catalog.isReady();
+    }
+
+    /** Describes a stalled disk or a rolled-back catalog. It does not block. */
+    public Optional<String> findFault() {
+        return catalog.findFault();
     }
 
     public List<CoordinatorRow> getCoordinators() {

@@ -9,7 +9,6 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.CoordinatorConfig;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.model.Arguments;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.sql.SqlServer;
@@ -151,7 +150,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         try (TaskGroup<CatalogState> group = new TaskGroup<>()) {
             group.start(coordinator.getCatalog()::read);
             Future<CatalogState> read = group.pollFinished(HEALTH_TIMEOUT);
-            Optional<String> fault = ((RaftCatalog) coordinator.getCatalog()).findFault();
+            Optional<String> fault = coordinator.findFault();
             if (fault.isPresent()) {
                 return Health.of(fault.get());
             }
