@@ -1,5 +1,7 @@
 package io.arimadb.cli.load;
 
+import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
+
 import com.google.common.base.Strings;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.TimeParser.ParsedTime;
@@ -16,9 +18,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the time of a row from its time column, and from a column of periods or times of day. Thread-safe. */
 final class KeyParser {
@@ -30,13 +33,15 @@ final class KeyParser {
         void deferRow(Row row, LocalDateTime localTime, boolean isRepeat);
     }
 
+    /** A local day. {@code periodCount} is 0 for a file without periods. */
+    record Day(LocalDate date, Instant start, long periodCount, boolean hasClockChange) {}
+
     private static final Pattern COMPACT_CLOCK_TIME = Pattern.compile("\\d{1,4}");
 
     private final SourceFile file;
     private final int timeColumn;
     private final int secondColumn;
     private final TimeParser parser;
-    private final ZoneRules rules;
     private final DateFormat timeOfDayFormat;
     private final boolean hasCompactClockTimes;
     private final boolean hasPeriods;
@@ -46,7 +51,6 @@ final class KeyParser {
         this.timeColumn = timeColumn;
         LoadOptions options = file.options();
         parser = new TimeParser(type, FormatDetector.detectDateFormat(file, timeColumn, true), options.timeZone);
-        rules = parser.getZone().getRules();
         String secondName = options.getSecondTimeColumn();
         secondColumn = secondName == null ? ColumnMapping.ABSENT : file.getColumnIndex(secondName);
         hasPeriods = options.getPeriodColumn() != null;
@@ -64,25 +68,9 @@ final class KeyParser {
         return secondColumn == ColumnMapping.ABSENT ? timeColumn : secondColumn;
     }
 
-    void parseKey(Row row, Receiver receiver) {
-        int column = timeColumn;
-        ParsedTime time;
-        try {
-            if (secondColumn == ColumnMapping.ABSENT) {
-                time = parser.parseIsoText(parser.format().toIsoText(row.getCell(column)));
-            } else {
-                LocalDate date = parseDate(row);
-                column = secondColumn;
-                time = completeDate(date, row.getCell(column));
-            }
-        } catch (ArimadbException e) {
-            throw file.createCellError(row, column, e.getMessage());
-        }
-        if (!time.isInstant() && isAtClockChange(time)) {
-            receiver.deferRow(row, DateTimes.toLocalDateTime(time.micros()), time.isRepeat());
-        } else {
-            receiver.acceptKey(row, toKey(row, time));
-        }
+    /** Returns a parser for the rows of one part. It caches the last date and UTC offset, so it is not thread-safe. */
+    Consumer<Row> createPartParser(Receiver receiver) {
+        return new PartParser(receiver);
     }
 
     /** Returns the date of a row that has a period or a time of day. */
@@ -95,9 +83,9 @@ final class KeyParser {
     }
 
     /** Periods count elapsed time from local midnight, so a day with a clock change has fewer or more of them. */
-    Instant getPeriodStart(LocalDate date, long periodIndex) {
+    Instant getPeriodStart(Day day, long periodIndex) {
         LoadOptions options = file.options();
-        long periodCount = countPeriods(date);
+        long periodCount = day.periodCount;
         if (periodIndex < 0 || periodIndex >= periodCount) {
             String hint = periodIndex == -1 && options.firstPeriod == 1
                     ? "(for periods counted from 0, pass --first-period 0)"
@@ -107,25 +95,27 @@ final class KeyParser {
                                     + " (if the file ignores clock changes, pass its fixed offset, such as --time-zone=-05:00)";
             throw new InvalidInputException(
                     "%s has the periods %d to %d %s",
-                    date, options.firstPeriod, options.firstPeriod + periodCount - 1, hint);
+                    day.date, options.firstPeriod, options.firstPeriod + periodCount - 1, hint);
         }
-        return date.atStartOfDay(parser.getZone()).toInstant().plusSeconds(periodIndex * options.periodMinutes * 60);
+        return day.start.plusSeconds(periodIndex * options.periodMinutes * 60);
     }
 
-    long countPeriods(LocalDate date) {
-        Duration length = Duration.between(
-                date.atStartOfDay(parser.getZone()), date.plusDays(1).atStartOfDay(parser.getZone()));
-        return Math.ceilDiv(length.toMinutes(), file.options().periodMinutes);
+    Day createDay(LocalDate date) {
+        Instant start = date.atStartOfDay(parser.getZone()).toInstant();
+        long minutes = Duration.between(start, date.plusDays(1).atStartOfDay(parser.getZone()))
+                .toMinutes();
+        return new Day(
+                date,
+                start,
+                hasPeriods ? Math.ceilDiv(minutes, file.options().periodMinutes) : 0,
+                minutes != MINUTES_PER_DAY);
     }
 
     static PeriodLabel parsePeriod(String cell) {
         return PeriodLabel.find(cell).orElseThrow(() -> new InvalidInputException("expected a period number"));
     }
 
-    private ParsedTime completeDate(LocalDate date, String cell) {
-        if (file.options().timeOfDayColumn == null) {
-            return parsePeriodStart(date, parsePeriod(cell));
-        }
+    private ParsedTime parseTimeOfDay(LocalDate date, String cell) {
         String clockTime =
                 hasCompactClockTimes && COMPACT_CLOCK_TIME.matcher(cell).matches()
                         ? new StringBuilder(Strings.padStart(cell, 4, '0'))
@@ -140,39 +130,69 @@ final class KeyParser {
     }
 
     /** Returns an instant, or on a day with a clock change the start that the period has on the clock. */
-    private ParsedTime parsePeriodStart(LocalDate date, PeriodLabel label) {
+    private ParsedTime parsePeriodStart(Day day, PeriodLabel label) {
         long periodIndex = (long) label.number() - file.options().firstPeriod;
-        LocalDateTime midnight = date.atStartOfDay();
-        if (!rules.getOffset(midnight).equals(rules.getOffset(midnight.plusDays(1)))) {
-            LocalDateTime start = midnight.plusMinutes(periodIndex * file.options().periodMinutes);
+        if (day.hasClockChange) {
+            LocalDateTime start = day.date.atStartOfDay().plusMinutes(periodIndex * file.options().periodMinutes);
             return new ParsedTime(DateTimes.toEpochMicros(start), false, label.isRepeat());
         }
         if (label.isRepeat()) {
             throw new InvalidInputException(
                     "the suffix marks the hour that repeats when clocks go back, but they do not on %s in %s; pass the file's zone with --time-zone",
-                    date, file.options().timeZone == null ? "UTC" : parser.getZone());
+                    day.date, file.options().timeZone == null ? "UTC" : parser.getZone());
         }
-        return new ParsedTime(DateTimes.toEpochMicros(getPeriodStart(date, periodIndex)), true, false);
+        return new ParsedTime(DateTimes.toEpochMicros(getPeriodStart(day, periodIndex)), true, false);
     }
 
-    /** May include times up to two hours before a change, which {@link ClockChangeResolver} passes through. */
-    private boolean isAtClockChange(ParsedTime time) {
-        if (hasPeriods) {
-            return true;
-        }
-        if (!parser.isZoned()) {
-            return false;
-        }
-        LocalDateTime localTime = DateTimes.toLocalDateTime(time.micros());
-        return time.isRepeat()
-                || !rules.getOffset(localTime.minusNanos(1)).equals(rules.getOffset(localTime.plusHours(2)));
-    }
+    private final class PartParser implements Consumer<Row> {
+        private final Receiver receiver;
+        private final OffsetCache offsets = new OffsetCache(parser.getZone().getRules());
+        private String dateText = "";
+        private @Nullable Day day;
 
-    private long toKey(Row row, ParsedTime time) {
-        try {
-            return parser.toStoredValue(time);
-        } catch (ArimadbException e) {
-            throw file.createCellError(row, getClockColumn(), e.getMessage());
+        PartParser(Receiver receiver) {
+            this.receiver = receiver;
+        }
+
+        @Override
+        public void accept(Row row) {
+            int column = timeColumn;
+            ParsedTime time;
+            long key;
+            boolean isDeferred;
+            try {
+                if (secondColumn == ColumnMapping.ABSENT) {
+                    time = parser.parseTime(row.getCell(column));
+                } else {
+                    Day rowDay = parseDay(row);
+                    column = secondColumn;
+                    time = hasPeriods
+                            ? parsePeriodStart(rowDay, parsePeriod(row.getCell(column)))
+                            : parseTimeOfDay(rowDay.date, row.getCell(column));
+                }
+                if (time.isInstant() || !(hasPeriods || parser.isZoned())) {
+                    isDeferred = false;
+                    key = parser.toStoredValue(time);
+                } else {
+                    isDeferred = hasPeriods || time.isRepeat() || !offsets.seekOffset(time.micros());
+                    key = time.micros() - offsets.getOffsetMicros();
+                }
+            } catch (ArimadbException e) {
+                throw file.createCellError(row, column, e.getMessage());
+            }
+            if (isDeferred) {
+                receiver.deferRow(row, DateTimes.toLocalDateTime(time.micros()), time.isRepeat());
+            } else {
+                receiver.acceptKey(row, key);
+            }
+        }
+
+        private Day parseDay(Row row) {
+            if (day == null || !dateText.equals(row.getCell(timeColumn))) {
+                day = createDay(parseDate(row));
+                dateText = row.getCell(timeColumn);
+            }
+            return day;
         }
     }
 }

@@ -10,7 +10,6 @@ import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,13 +149,13 @@ final class LoadOptions {
     }
 
     static ColumnType parseType(String name) {
-        List<String> names =
-                Arrays.stream(ColumnType.values()).map(ColumnType::getSqlName).toList();
-        int index = names.indexOf(Ascii.toLowerCase(name));
-        if (index < 0) {
-            throw new InvalidInputException("the type in --column-type must be one of %s, but is \"%s\"", names, name);
-        }
-        return ColumnType.values()[index];
+        List<ColumnType> types = List.of(ColumnType.values());
+        return types.stream()
+                .filter(type -> Ascii.equalsIgnoreCase(type.getSqlName(), name))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "the type in --column-type must be one of %s, but is \"%s\"",
+                        types.stream().map(ColumnType::getSqlName).toList(), name));
     }
 
     /** Formats an option for a message, quoted so that it can be pasted into a shell. */
@@ -179,11 +178,13 @@ final class LoadOptions {
 
     /** Returns whether a cell of a column that does not hold text is NULL. */
     boolean isMissing(String cell) {
-        return cell.isEmpty()
-                || cell.equals("NA")
-                || cell.equals("\\N")
-                || Ascii.equalsIgnoreCase(cell, "NULL")
-                || Ascii.equalsIgnoreCase(cell, "NaN")
-                || nullMarkers.contains(cell);
+        boolean isStandardMarker = switch (cell.length()) {
+            case 0 -> true;
+            case 2 -> cell.equals("NA") || cell.equals("\\N");
+            case 3 -> Ascii.equalsIgnoreCase(cell, "NaN");
+            case 4 -> Ascii.equalsIgnoreCase(cell, "NULL");
+            default -> false;
+        };
+        return isStandardMarker || nullMarkers.contains(cell);
     }
 }

@@ -49,14 +49,14 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
                 file.printNotice(
                         parser.getClockColumn(),
                         "%s has a clock change and %d periods, but the file ends it earlier; counting its periods from midnight"
-                                .formatted(day.date, parser.countPeriods(day.date)));
+                                .formatted(day.date, parser.createDay(day.date).periodCount()));
             }
             dayRows.forEach(row -> emitElapsedPeriod(day.date, row));
         });
     }
 
     private Optional<Numbering> findNumbering(LocalDate date, List<DeferredRow> rows) {
-        long periodCount = parser.countPeriods(date);
+        long periodCount = parser.createDay(date).periodCount();
         long clockPeriodCount = MINUTES_PER_DAY / file.options().periodMinutes;
         long lastNumber = rows.stream()
                 .mapToLong(row -> getPeriodIndex(date, row) + 1)
@@ -100,7 +100,7 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
     private void emitElapsedPeriod(LocalDate date, DeferredRow row) {
         Instant start;
         try {
-            start = parser.getPeriodStart(date, getPeriodIndex(date, row));
+            start = parser.getPeriodStart(parser.createDay(date), getPeriodIndex(date, row));
         } catch (InvalidInputException e) {
             throw resolver.createError(row, e.getMessage());
         }

@@ -108,7 +108,15 @@ final class RowEncoder {
                 part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row)));
             }
         };
-        Consumer<Row> rowConsumer = row -> parseKey(row, receiver);
+        Consumer<Row> keyReader = keyParser != null
+                ? keyParser.createPartParser(receiver)
+                : row -> encodeRow(row, parseIntegerKey(row), part);
+        Consumer<Row> rowConsumer = row -> {
+            if (row.getCell(keyField.source).isEmpty()) {
+                throw file.createCellError(row, keyField.source, "the time is missing");
+            }
+            keyReader.accept(row);
+        };
         filePart.readRows(row -> {
             long rowCount = part.rows.getKeys().getCount();
             try {
@@ -162,22 +170,12 @@ final class RowEncoder {
         }
     }
 
-    private void parseKey(Row row, KeyParser.Receiver receiver) {
-        String cell = row.getCell(keyField.source);
-        if (cell.isEmpty()) {
-            throw file.createCellError(row, keyField.source, "the time is missing");
-        }
-        if (keyParser != null) {
-            keyParser.parseKey(row, receiver);
-            return;
-        }
-        long key;
+    private long parseIntegerKey(Row row) {
         try {
-            key = parseInteger(cell, keyField.pgType);
+            return parseInteger(row.getCell(keyField.source), keyField.pgType);
         } catch (ArimadbException e) {
             throw file.createCellError(row, keyField.source, e.getMessage());
         }
-        receiver.acceptKey(row, key);
     }
 
     private boolean hasReading(Row row) {

@@ -40,7 +40,23 @@ record TimeParser(
 
     /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
     long parseValue(String text) {
-        return toStoredValue(parseIsoText(format.toIsoText(text)));
+        return toStoredValue(parseTime(text));
+    }
+
+    ParsedTime parseTime(String text) {
+        if (format.isRange() || format.isSerial()) {
+            return parseIsoText(format.toIsoText(text));
+        }
+        if (DateFormats.hasCanonicalLayout(text, text.length())) {
+            return new ParsedTime(parseLocalMicros(text), false, false);
+        }
+        int offsetIndex = text.length() - "+01:00".length();
+        if (type == ColumnType.TIMESTAMPTZ
+                && DateFormats.hasCanonicalLayout(text, offsetIndex)
+                && (text.charAt(offsetIndex) == '+' || text.charAt(offsetIndex) == '-')) {
+            return new ParsedTime(parseInstantMicros(text), true, false);
+        }
+        return parseIsoText(format.toIsoText(text));
     }
 
     /** Refuses to drop an offset, as PostgreSQL would: that creates duplicates and gaps. */
@@ -54,8 +70,7 @@ record TimeParser(
             return new ParsedTime(parseLocalMicros(text.substring(0, zoneIndex)), false, true);
         }
         String zoneId = abbreviations.findOffset(zone).map(ZoneOffset::getId).orElse(zone);
-        byte[] bytes = (text.endsWith(zoneId) ? text : text.substring(0, zoneIndex) + zoneId).getBytes(UTF_8);
-        long micros = DateTimeParser.parseTimestampWithZone(bytes, 0, bytes.length, ZoneOffset.UTC);
+        long micros = parseInstantMicros(text.endsWith(zoneId) ? text : text.substring(0, zoneIndex) + zoneId);
         if (type != ColumnType.TIMESTAMPTZ
                 && timeZone == null
                 && micros != parseLocalMicros(text.substring(0, zoneIndex))) {
@@ -101,6 +116,11 @@ record TimeParser(
 
     ZoneId getZone() {
         return timeZone == null ? ZoneOffset.UTC : timeZone;
+    }
+
+    private static long parseInstantMicros(String isoText) {
+        byte[] bytes = isoText.getBytes(UTF_8);
+        return DateTimeParser.parseTimestampWithZone(bytes, 0, bytes.length, ZoneOffset.UTC);
     }
 
     private static long parseLocalMicros(String isoText) {

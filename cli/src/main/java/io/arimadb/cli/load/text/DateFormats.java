@@ -82,6 +82,18 @@ public final class DateFormats {
         return suffix.equals("DST") || suffix.equals("*");
     }
 
+    /**
+     * Returns whether {@code text[0, end)} has the layout of 2024-01-31 13:30 or 2024-01-31 13:30:00. This tests a few
+     * characters only, since it runs for every row. The ISO parser rejects what passes wrongly.
+     */
+    public static boolean hasCanonicalLayout(String text, int end) {
+        return (end == 16 || (end == 19 && text.charAt(16) == ':'))
+                && text.charAt(4) == '-'
+                && text.charAt(7) == '-'
+                && text.charAt(13) == ':'
+                && Character.isDigit(text.charAt(end - 1));
+    }
+
     /** Returns the index of the offset or zone in a result of {@link #toIsoText}, or its length if it has none. */
     public static int findZoneIndex(String isoText) {
         boolean isPastDate = false;
