@@ -44,7 +44,7 @@ public final class CheckCommand implements Callable<Integer> {
             names = "--duration",
             paramLabel = "SECONDS",
             description =
-                    "Length of each workload; a local run also lasts until every kind of fault has had as many rounds as the others (default: ${DEFAULT-VALUE}).")
+                    "Minimum length of each workload; a local run completes its cycle through the kinds of fault (default: ${DEFAULT-VALUE}).")
     int durationSeconds = 120;
 
     @Option(

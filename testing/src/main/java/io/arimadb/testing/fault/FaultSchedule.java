@@ -58,6 +58,10 @@ final class FaultSchedule {
         try {
             do {
                 for (FaultKind kind : Choices.shuffleElements(kindRandom, kinds)) {
+                    if (kind != FaultKind.CRASH && kinds.contains(FaultKind.CRASH)) {
+                        // A crash round is short and has many variants, so it needs more rounds than other kinds.
+                        runRound(FaultKind.CRASH, seeds.split());
+                    }
                     runRound(kind, seeds.split());
                 }
             } while (stopwatch.elapsed().compareTo(duration) < 0);
