@@ -116,7 +116,7 @@ public final class CheckCommand implements Callable<Integer> {
             System.out.println(Instant.now() + " tables loaded; clients started");
             workload.runClients();
             System.out.println(Instant.now() + " clients stopped; checking");
-            return HistoryChecker.checkHistory(workload.finishHistory(), connection.getEndpoint());
+            return HistoryChecker.checkHistory(workload.finishHistory(), connection.getEndpoint(), true);
         }
     }
 }

@@ -45,7 +45,7 @@ public final class FaultRun {
         History history = run.recordHistory();
         try (ProcessCluster reference = ProcessCluster.start(
                 new ClusterOptions(0, 1, REFERENCE_WORKER_COUNT, 2, null), run.new InstallationSettings())) {
-            return HistoryChecker.checkHistory(history, reference.getEndpoint());
+            return HistoryChecker.checkHistory(history, reference.getEndpoint(), faults.installation() == null);
         }
     }
 

@@ -128,13 +128,10 @@ record FaultTarget(ProcessCluster cluster, Network network, DiskHooks disks, Lau
         nodes.forEach(DiskFaults::eraseDisk);
     }
 
-    /** Returns the ids of the workers that have not been removed. */
-    List<Integer> listWorkerIds() throws SQLException {
-        return executeQuery("SELECT worker_id FROM arimadb_workers", QUERY_TIMEOUT)
-                .getColumn("worker_id", Number.class)
-                .stream()
-                .map(Number::intValue)
-                .toList();
+    /** Returns a column of {@code arimadb_workers}, which lists the workers that have not been removed. */
+    <T> List<T> listWorkerColumn(String column, Class<T> type) throws SQLException {
+        return executeQuery("SELECT * FROM arimadb_workers ORDER BY worker_id", QUERY_TIMEOUT)
+                .getColumn(column, type);
     }
 
     private ResultTable executeQuery(String sql, Duration timeout) throws SQLException {

@@ -3,6 +3,7 @@ package io.arimadb.testing.fault;
 import static io.arimadb.testing.fault.FaultTarget.REPLICATION_FACTOR;
 import static io.arimadb.testing.fault.FaultTarget.killNodes;
 
+import com.google.common.base.Verify;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
@@ -57,7 +58,7 @@ record WorkerIdentityFaults(FaultTarget target, ScriptedClient client, RandomGen
     }
 
     /** Starts copies of a replica group's disks at other addresses, and restarts the coordinators while all of them run. */
-    void startCopiedWorkers() throws IOException {
+    void startCopiedWorkers() throws IOException, SQLException {
         WorkloadTable table = client.createTable();
         List<ProcessNode> originals = target.getFirstReplicaGroup();
         ClusterOptions options =
@@ -69,6 +70,7 @@ record WorkerIdentityFaults(FaultTarget target, ScriptedClient client, RandomGen
             }
             target.cluster().startStoppedNodes();
             client.commitChanges(table, 6);
+            List<String> addresses = target.listWorkerColumn("address", String.class);
             LOG.info("START copies of {}", originals);
             copies.getWorkers().forEach(ProcessNode::restart);
             Blocking.sleep(REGISTRATION_DELAY);
@@ -80,6 +82,12 @@ record WorkerIdentityFaults(FaultTarget target, ScriptedClient client, RandomGen
             target.network().setFault(NetworkFault.NONE);
             client.commitChanges(table, 6);
             client.scanAndSearch(table);
+            List<String> newAddresses = target.listWorkerColumn("address", String.class);
+            Verify.verify(
+                    newAddresses.equals(addresses),
+                    "copies of running workers were admitted: the addresses %s became %s",
+                    addresses,
+                    newAddresses);
         }
         client.scanAndSearch(table);
     }

@@ -5,6 +5,7 @@ import static io.arimadb.testing.fault.FaultTarget.REPLICATION_FACTOR;
 import static io.arimadb.testing.fault.FaultTarget.destroyNodes;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.cli.client.Client;
 import io.arimadb.common.Blocking;
@@ -67,7 +68,8 @@ record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerat
         client.commitChanges(table, 1);
         target.waitForNoRows("SELECT worker_id FROM arimadb_workers WHERE draining");
         // The documented procedure: stop a worker when it has left the views.
-        List<Integer> remainingIds = target.listWorkerIds();
+        List<Integer> remainingIds =
+                Lists.transform(target.listWorkerColumn("worker_id", Number.class), Number::intValue);
         List<ProcessNode> removedWorkers = workers.stream()
                 .filter(worker -> !remainingIds.contains(FaultTarget.readWorkerId(worker)))
                 .toList();

@@ -9,10 +9,17 @@ import java.util.List;
 /** Repeats each search on a new table, which shares no block, chunk or cache entry with the original. */
 final class ClusterReference implements Reference, AutoCloseable {
     private final Endpoint endpoint;
+    private final boolean sharesEstimator;
     private final TableNames names = new TableNames();
 
-    ClusterReference(Endpoint endpoint) {
+    ClusterReference(Endpoint endpoint, boolean sharesEstimator) {
         this.endpoint = endpoint;
+        this.sharesEstimator = sharesEstimator;
+    }
+
+    @Override
+    public boolean sharesEstimator() {
+        return sharesEstimator;
     }
 
     @Override

@@ -13,9 +13,13 @@ public final class HistoryChecker {
 
     private HistoryChecker() {}
 
-    /** Repeats every search on the cluster at {@code referenceEndpoint}, which should have no faults. */
-    public static Verdict checkHistory(History history, Endpoint referenceEndpoint) {
-        try (ClusterReference reference = new ClusterReference(referenceEndpoint)) {
+    /**
+     * Repeats every search on the cluster at {@code referenceEndpoint}, which should have no faults.
+     *
+     * @param sharesEstimator false if the servers are of another version, which skips the sequential fits
+     */
+    public static Verdict checkHistory(History history, Endpoint referenceEndpoint, boolean sharesEstimator) {
+        try (ClusterReference reference = new ClusterReference(referenceEndpoint, sharesEstimator)) {
             return checkHistory(history, reference);
         }
     }

@@ -42,6 +42,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
             Rows rows = Rows.applyChanges(changes);
             Readings.Series series = search.spec().selectSeries(rows);
             Optional<String> difference = fits.stream()
+                    .filter(_ -> reference.sharesEstimator())
                     .flatMap(fit -> compareWithSequentialFit(fit, series).stream())
                     .findFirst();
             if (difference.isEmpty()) {

@@ -20,7 +20,7 @@ public record Verdict(String operations, long modelCount, List<Violation> violat
                         .map(Violation::toString)
                         .forEach(lines::add));
         lines.add(operations);
-        lines.add("%s: %d violations; %d models compared with the sequential fit and with a run without faults"
+        lines.add("%s: %d violations; %d models compared"
                 .formatted(violations.isEmpty() ? "PASS" : "FAIL", violations.size(), modelCount));
         return String.join("\n", lines);
     }
