@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowIteration {
     public static final int MAX_STEP_COUNT = 1000;
 
+    /** A fit that takes more steps may be moving among points whose sums of squares doubles cannot distinguish. */
+    private static final int MAX_DOUBLE_STEP_COUNT = 250;
+
     /** Supplies Hessians that cost less than those of the rows. */
     public interface HessianSource {
         HessianSource NONE = _ -> null;
@@ -68,8 +71,8 @@ public final class RowIteration {
             int maxStepCount) {
         RowObjective objective = new RowObjective(objectiveFactory, hessians, listener);
         RoundingCheck check = new RoundingCheck(transform, rowCount, objective::getBoundaryMismatch);
-        NewtonOptimizer.Result minimum =
-                NewtonOptimizer.minimize(objective, transform, startPoint, maxStepCount, check);
+        NewtonOptimizer.Result minimum = NewtonOptimizer.minimize(
+                objective, transform, startPoint, Math.min(maxStepCount, MAX_DOUBLE_STEP_COUNT), check);
         int stepCount = minimum.stepCount();
         if (!minimum.converged() && stepCount < maxStepCount) {
             objective.enableCompensation();

@@ -41,8 +41,9 @@ final class SignalBuffer {
         windows = parts[0];
         stepIndexes = new int[windows.length];
         for (double[][] part : parts) {
-            part[Program.ONE] = part == windows ? ONES : ZEROS;
+            part[Program.ONE] = ZEROS;
         }
+        windows[Program.ONE] = ONES;
         for (int signal = Program.FIRST_FILTER_SIGNAL; signal < windows.length; signal++) {
             stepIndexes[signal] = getLagElementCount(signal);
             for (double[][] part : parts) {

@@ -1,10 +1,13 @@
 package io.arimadb.model.optimizer;
 
 import static io.arimadb.model.DoubleDoubles.computeDot;
+import static java.util.Objects.requireNonNull;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order.Polynomial;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
 
@@ -27,12 +30,15 @@ final class LocalModel {
     /** The derivatives of the coefficients, a row per element of a step. */
     private final DD[][] jacobian;
 
+    private final Map<Polynomial, PartialAutocorrelations> maps = new HashMap<>();
     private final Quadratic objective;
 
     /**
      * Converts {@code sumOfSquares}, the expansion in coefficients at {@code point}.
      *
-     * @param isLinearized whether steps follow a straight line in the AR and MA coefficients, not in the coordinates
+     * @param isLinearized whether steps follow a straight line in the AR and MA coefficients, not in the coordinates. The
+     *     model is then that of the SSE divided by twice its value: the logarithm is concave on the walls of a narrow
+     *     valley, where the SSE is nearly quadratic in the coefficients
      */
     LocalModel(
             ParameterTransform transform,
@@ -50,13 +56,14 @@ final class LocalModel {
         jacobian = DoubleDoubles.createZeroMatrix(point.length);
         // The second derivatives of the coefficients, weighted by the gradient of the SSE.
         DD[][] curvature = DoubleDoubles.createZeroMatrix(point.length);
-        transform.getPolynomials().forEach(polynomial -> differentiatePolynomial(polynomial, curvature));
+        transform.getPolynomials().forEach(this::differentiatePolynomial);
         if (transform.hasMean()) {
             jacobian[meanIndex][meanIndex] = arGain.reciprocal().multiply(transform.getScale(meanIndex));
         }
         if (usesIntercept) {
             differentiateMean(curvature);
         }
+        transform.getPolynomials().forEach(polynomial -> addCurvature(polynomial, curvature));
         objective = convertExpansion(curvature);
     }
 
@@ -75,6 +82,16 @@ final class LocalModel {
 
     DD[][] getJacobian() {
         return jacobian;
+    }
+
+    /** Returns the decrease of the modeled function at a point with the expansion {@code trial}; minus infinity if that is invalid. */
+    double measureDecrease(Quadratic trial) {
+        if (!trial.isFinite() || trial.value() <= 0) {
+            return Double.NEGATIVE_INFINITY;
+        }
+        double relativeChange =
+                trial.preciseValue().subtract(sumOfSquares.preciseValue()).hi() / sumOfSquares.value();
+        return -0.5 * (isLinearized ? relativeChange : StrictMath.log1p(relativeChange));
     }
 
     /** Returns the first-order change of the coefficient at {@code index} along {@code step}. */
@@ -112,8 +129,8 @@ final class LocalModel {
     }
 
     /**
-     * Returns the end of the step to {@code target} on a straight line in the AR and MA coefficients. Coordinates of
-     * {@code target} that are at their bound stay there.
+     * Returns the end of the step to {@code target} on a straight line in the AR and MA coefficients. Coordinates that
+     * start or end at their bound are those of {@code target}.
      */
     double[] followTangent(double[] target) {
         double[] step = computeStepTo(target);
@@ -121,7 +138,8 @@ final class LocalModel {
         DD[] coefficients = transform.toPreciseCoefficients(point);
         Arrays.setAll(coefficients, i -> coefficients[i].add(predictCoefficientChange(preciseStep, i)));
         double[] result = transform.toPoint(coefficients);
-        Arrays.setAll(result, i -> transform.isAtBound(target, i) ? target[i] : result[i]);
+        Arrays.setAll(
+                result, i -> transform.isAtBound(point, i) || transform.isAtBound(target, i) ? target[i] : result[i]);
         return transform.hasMean() && transform.isAtBound(target, meanIndex)
                 ? result
                 : transform.clampToBox(convertIntercept(result, step));
@@ -138,33 +156,50 @@ final class LocalModel {
         return target;
     }
 
-    private void differentiatePolynomial(Polynomial polynomial, DD[][] curvature) {
-        int offset = polynomial.offset();
-        DD[] partials = ParameterTransform.toPartials(point, polynomial);
-        PartialAutocorrelations map = new PartialAutocorrelations(partials);
-        DD[] weights = new DD[partials.length];
-        DD[] slopes = new DD[partials.length];
-        for (int i = 0; i < partials.length; i++) {
-            weights[i] = sumOfSquares.preciseGradient()[offset + i].multiply(transform.getScale(offset + i));
-            slopes[i] = PartialAutocorrelations.computeSquareComplement(partials[i]);
-            for (int j = 0; j < partials.length; j++) {
+    private void differentiatePolynomial(Polynomial polynomial) {
+        PartialAutocorrelations map = new PartialAutocorrelations(ParameterTransform.toPartials(point, polynomial));
+        maps.put(polynomial, map);
+        for (int i = 0, offset = polynomial.offset(); i < polynomial.degree(); i++) {
+            DD slope = PartialAutocorrelations.computeSquareComplement(map.getPartial(i));
+            for (int j = 0; j < polynomial.degree(); j++) {
                 jacobian[offset + i][offset + j] =
-                        map.getDerivative(i)[j].multiply(slopes[i]).multiply(transform.getScale(offset + j));
+                        map.getDerivative(i)[j].multiply(slope).multiply(transform.getScale(offset + j));
             }
         }
+    }
+
+    /**
+     * A linearized step bends only to keep coordinates at their bound, so its curvature is weighted by the part of the
+     * gradient that those coordinates have.
+     */
+    private void addCurvature(Polynomial polynomial, DD[][] curvature) {
+        PartialAutocorrelations map = requireNonNull(maps.get(polynomial));
+        int offset = polynomial.offset();
+        DD[] slopes = new DD[polynomial.degree()];
+        DD[] weights = new DD[polynomial.degree()];
+        Arrays.setAll(slopes, i -> PartialAutocorrelations.computeSquareComplement(map.getPartial(i)));
         if (isLinearized) {
-            return;
+            Arrays.setAll(
+                    weights,
+                    i -> transform.isAtBound(point, offset + i)
+                            ? computeDot(jacobian[offset + i], sumOfSquares.preciseGradient())
+                                    .divide(slopes[i])
+                            : DD.ZERO);
+            weights = map.findWeights(weights);
+        } else {
+            Arrays.setAll(
+                    weights, i -> sumOfSquares.preciseGradient()[offset + i].multiply(transform.getScale(offset + i)));
         }
         DD[][] weightedHessian = map.computeWeightedHessian(weights);
-        for (int i = 0; i < partials.length; i++) {
-            for (int j = 0; j < i; j++) {
-                curvature[offset + i][offset + j] =
-                        weightedHessian[i][j].multiply(slopes[i]).multiply(slopes[j]);
+        for (int i = 0; i < slopes.length; i++) {
+            for (int j = 0; j <= i; j++) {
+                DD element = j < i
+                        ? weightedHessian[i][j].multiply(slopes[j])
+                        : computeDot(map.getDerivative(i), weights)
+                                .multiply(map.getPartial(i))
+                                .multiply(-2);
+                curvature[offset + i][offset + j] = curvature[offset + i][offset + j].add(element.multiply(slopes[i]));
             }
-            curvature[offset + i][offset + i] = computeDot(map.getDerivative(i), weights)
-                    .multiply(slopes[i])
-                    .multiply(partials[i])
-                    .multiply(-2);
         }
     }
 
@@ -178,9 +213,8 @@ final class LocalModel {
         DD weight = offset.multiply(meanSlope);
         DD[] rates = DoubleDoubles.createZeros(meanIndex);
         for (Polynomial polynomial : transform.getArPolynomials()) {
-            DD[] partials = ParameterTransform.toPartials(point, polynomial);
             for (int i = polynomial.offset(); i < polynomial.getEnd(); i++) {
-                DD partial = partials[i - polynomial.offset()];
+                DD partial = requireNonNull(maps.get(polynomial)).getPartial(i - polynomial.offset());
                 rates[i] = partial.add(1);
                 jacobian[i][meanIndex] = offset.multiply(rates[i]);
                 curvature[meanIndex][i] =
@@ -210,7 +244,7 @@ final class LocalModel {
             for (int j = 0; j < point.length; j++) {
                 product[j] = computeDot(sumOfSquares.preciseHessian()[j], jacobian[i]);
             }
-            DD doubledSlope = gradient[i].multiply(2);
+            DD doubledSlope = isLinearized ? DD.ZERO : gradient[i].multiply(2);
             for (int j = 0; j <= i; j++) {
                 hessian[i][j] = computeDot(jacobian[j], product)
                         .add(curvature[i][j])

@@ -145,7 +145,8 @@ public final class NewtonOptimizer {
             if (stepCount >= maxStepCount || function.shouldStop(point, step.isNewton(), predictedDecrease)) {
                 return false;
             }
-            double gainRatio = predictedDecrease > 0 ? tryPoint(trialPoint, trialCoefficients, predictedDecrease) : 0;
+            double gainRatio =
+                    predictedDecrease > 0 ? tryStep(step, trialPoint, trialCoefficients, predictedDecrease) : 0;
             if (negligible && gainRatio <= MIN_GAIN_RATIO) {
                 return true;
             }
@@ -210,20 +211,12 @@ public final class NewtonOptimizer {
         }
     }
 
-    /** Evaluates a point, moves to it if it is better, and returns the actual over the predicted decrease. */
-    private double tryPoint(double[] trialPoint, DD[] trialCoefficients, double predictedDecrease) {
-        stepCount++;
+    /** Evaluates the end of a step, moves to it if it is better, and returns the actual over the predicted decrease. */
+    private double tryStep(Step step, double[] trialPoint, DD[] trialCoefficients, double predictedDecrease) {
         double roundingError = function.getRelativeError();
+        stepCount++;
         Quadratic trial = function.evaluatePrecisely(trialCoefficients);
-        if (!trial.isFinite() || trial.value() <= 0) {
-            return 0;
-        }
-        double decrease = 0.5
-                * StrictMath.log1p(sumOfSquares
-                                .preciseValue()
-                                .subtract(trial.preciseValue())
-                                .hi()
-                        / trial.value());
+        double decrease = step.model().measureDecrease(trial);
         boolean hiddenByRounding =
                 predictedDecrease < roundingError && decrease > -MAX_ROUNDING_INCREASE * roundingError;
         double gainRatio = hiddenByRounding ? 1 : decrease / predictedDecrease;

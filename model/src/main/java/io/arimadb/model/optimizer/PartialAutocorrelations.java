@@ -82,11 +82,7 @@ public final class PartialAutocorrelations {
             if (m == 0 || !isInsideUnitInterval(partials[m])) {
                 break;
             }
-            current = subtractReversed(current, m, partials[m].negate());
-            DD factor = computeSquareComplement(partials[m]).reciprocal();
-            for (int i = 0; i < m; i++) {
-                current[i] = current[i].multiply(factor);
-            }
+            current = invertSubtraction(current, m, partials[m]);
         }
         return partials;
     }
@@ -94,6 +90,10 @@ public final class PartialAutocorrelations {
     /** Returns {@code 1 - partial^2}, without cancellation. */
     static DD computeSquareComplement(DD partial) {
         return DD.ONE.subtract(partial).multiply(partial.add(1));
+    }
+
+    DD getPartial(int index) {
+        return partials[index];
     }
 
     /** Returns the derivative of the coefficients with respect to one partial autocorrelation. */
@@ -120,6 +120,24 @@ public final class PartialAutocorrelations {
             adjoint = subtractReversed(adjoint, m, partials[m]);
         }
         return hessian;
+    }
+
+    /** Returns the weights for which {@code sum weights[k] coefficient[k]} has the gradient {@code slopes}. */
+    DD[] findWeights(DD[] slopes) {
+        DD[] weights = {};
+        for (int m = 0; m < partials.length; m++) {
+            weights = invertSubtraction(weights, m, partials[m]);
+            weights[m] = slopes[m].subtract(DoubleDoubles.computeDot(weights, derivatives[m + 1][m], 0, m));
+        }
+        return weights;
+    }
+
+    /** The inverse of {@link #subtractReversed}. */
+    private static DD[] invertSubtraction(DD[] vector, int count, DD factor) {
+        DD[] result = subtractReversed(vector, count, factor.negate());
+        DD scale = computeSquareComplement(factor).reciprocal();
+        Arrays.setAll(result, i -> result[i].multiply(scale));
+        return result;
     }
 
     private static boolean isInsideUnitInterval(DD partial) {

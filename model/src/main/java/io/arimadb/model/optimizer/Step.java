@@ -13,6 +13,9 @@ import org.hipparchus.util.MathArrays;
 public record Step(LocalModel model, int[] freeIndexes, double[] vector, TrustRegion.Solution solution) {
     private static final int BISECTION_COUNT = 40;
 
+    /** Shorter parts of a step could alternate between two bounds forever. */
+    private static final double MIN_EXIT_FRACTION = 1e-3;
+
     /**
      * Holds all coordinates that are at their bound, then releases those that the model pulls inward at the end of the
      * step. The gradient at its start would not do: in a narrow valley it points at the valley's floor.
@@ -91,6 +94,8 @@ public record Step(LocalModel model, int[] freeIndexes, double[] vector, TrustRe
             }
         }
         double[] exit = transform.clampToBox(end);
-        return predictDecrease(exit) > predictDecrease(projection) ? exit : projection;
+        return insideFraction >= MIN_EXIT_FRACTION && predictDecrease(exit) > predictDecrease(projection)
+                ? exit
+                : projection;
     }
 }
