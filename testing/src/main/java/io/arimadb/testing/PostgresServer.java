@@ -45,6 +45,7 @@ public final class PostgresServer {
                             "initdb",
                             "--no-sync",
                             "--locale=C",
+                            "--lc-ctype=C.UTF-8",
                             "--encoding=UTF8",
                             "--auth=scram-sha-256",
                             "--username=" + USER,

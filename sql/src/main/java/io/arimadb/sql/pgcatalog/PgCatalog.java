@@ -16,38 +16,32 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * PostgreSQL's system catalogs and the built-in functions that DuckDB lacks or defines differently. They are DuckDB
+ * PostgreSQL's system catalogs and system information functions. They are DuckDB
  * views and macros, defined by the SQL resources of this package over {@link BaseViews}.
  */
 public final class PgCatalog {
     /** Precedes PostgreSQL's name in the name of each macro. */
     public static final String PREFIX = "postgres_";
 
-    private static final String FUNCTIONS = readScript("functions.sql");
     private static final String CATALOG_FUNCTIONS = readScript("catalog_functions.sql");
     private static final String VIEWS = readScript("pg_catalog.sql") + readScript("information_schema.sql");
 
     private static final String MACRO_PATTERN = "CREATE MACRO " + PREFIX + "(\\w+)";
-    private static final ImmutableSet<String> FUNCTION_NAMES = findNames(FUNCTIONS, MACRO_PATTERN);
     private static final ImmutableSet<String> CATALOG_FUNCTION_NAMES = findNames(CATALOG_FUNCTIONS, MACRO_PATTERN);
     private static final ImmutableSet<String> VIEW_NAMES = findNames(VIEWS, "CREATE (?:VIEW|TABLE) \"([\\w.]+)\"");
 
     private PgCatalog() {}
 
     public static String getSetupScript() {
-        return FUNCTIONS + VIEWS + CATALOG_FUNCTIONS;
+        return VIEWS + CATALOG_FUNCTIONS;
     }
 
     public static boolean isSystemSchema(String schema) {
         return schema.equals("pg_catalog") || schema.equals("information_schema");
     }
 
-    public static boolean hasFunction(String name) {
-        return FUNCTION_NAMES.contains(name) || readsCatalog(name);
-    }
-
-    /** Returns whether the macro of {@code functionName} may expand to a subquery. */
-    public static boolean readsCatalog(String functionName) {
+    /** Returns whether a macro defines {@code functionName}. A macro may expand to a subquery. */
+    public static boolean hasFunction(String functionName) {
         return CATALOG_FUNCTION_NAMES.contains(functionName);
     }
 

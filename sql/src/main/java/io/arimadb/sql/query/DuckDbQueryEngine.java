@@ -6,6 +6,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.builtin.JavaFunctions;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.plan.QueryPlan;
 import io.arimadb.sql.query.relation.StatementScope;
@@ -36,7 +37,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
     }
 
     private static Database openDatabase() {
-        return new Database(PgCatalog.getSetupScript(), PgCatalog::describeBaseView);
+        return new Database(JavaFunctions.createFunctions(), PgCatalog.getSetupScript(), PgCatalog::describeBaseView);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.arimadb.sql.query;
 
 import io.arimadb.coordinator.table.Transaction;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Map;
 
@@ -9,6 +10,9 @@ public interface QueryContext {
     String getUser();
 
     ZoneId getTimeZone();
+
+    /** Returns the value of {@code now()}, which is the same for all statements of a transaction. */
+    Instant getTransactionStartTime();
 
     /** Returns the session's transaction, and begins it if necessary. A query that reads no table does not call this. */
     Transaction getTransaction();

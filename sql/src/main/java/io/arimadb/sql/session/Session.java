@@ -12,6 +12,7 @@ import io.arimadb.sql.protocol.Severity;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.type.PgType;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class Session implements QueryContext, AutoCloseable {
             new NamedObjects<>("portal", ErrorCode.DUPLICATE_CURSOR, ErrorCode.UNDEFINED_CURSOR, Portal::close);
     private TransactionStatus status = TransactionStatus.IDLE;
     private @Nullable Transaction transaction;
+    private @Nullable Instant transactionStartTime;
 
     public Session(Backend backend, ClientChannel channel, String user, Settings settings) {
         this.backend = backend;
@@ -81,6 +83,7 @@ public final class Session implements QueryContext, AutoCloseable {
         if (portal.getStatement() instanceof Statement.WriteStatement && settings.isReadOnly()) {
             throw new ArimadbException(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
+        transactionStartTime = getTransactionStartTime();
         return portal.fetchResult(maxRowCount);
     }
 
@@ -143,6 +146,7 @@ public final class Session implements QueryContext, AutoCloseable {
             transaction.abort();
         }
         transaction = null;
+        transactionStartTime = null;
         settings.endTransaction(commit);
     }
 
@@ -154,6 +158,11 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public ZoneId getTimeZone() {
         return settings.getTimeZone();
+    }
+
+    @Override
+    public Instant getTransactionStartTime() {
+        return transactionStartTime != null ? transactionStartTime : Instant.now();
     }
 
     @Override

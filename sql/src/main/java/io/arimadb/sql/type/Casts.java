@@ -27,7 +27,9 @@ public final class Casts {
                 value instanceof Boolean ? value.toString() : sourceType.formatText(value, timeZone);
             default ->
                 value instanceof Number number
-                        ? castNumber(number, targetType)
+                        ? castNumber(
+                                sourceType == PgType.NUMERIC && isFinite(number) ? toBigDecimal(number) : number,
+                                targetType)
                         : castDateTime(value, targetType, timeZone);
         };
         if (result == null) {
@@ -45,7 +47,11 @@ public final class Casts {
 
     /** Converts a finite number; a floating-point value gives its shortest decimal. */
     public static BigDecimal toBigDecimal(Number number) {
-        return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
+        if (number instanceof BigDecimal decimal) {
+            return decimal;
+        }
+        BigDecimal decimal = new BigDecimal(number.toString());
+        return isFloatingPoint(number) ? decimal.stripTrailingZeros() : decimal;
     }
 
     private static boolean isFloatingPoint(Number number) {
@@ -99,7 +105,7 @@ public final class Casts {
             case DATE -> dateTime.toLocalDate();
             case TIME -> dateTime.toLocalTime();
             case TIMESTAMP -> dateTime;
-            case TIMESTAMPTZ -> DateTimes.toInstant(dateTime, timeZone);
+            case TIMESTAMPTZ -> value instanceof Instant ? value : DateTimes.toInstant(dateTime, timeZone);
             default -> null;
         };
     }

@@ -10,13 +10,16 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 
 /** The codecs of dates, times and timestamps. The text format is PostgreSQL's {@code DateStyle = ISO}. */
 final class DateTimeCodecs {
     static final Codec DATE = new FunctionCodec<>(
             LocalDate.class,
             (value, _) -> formatDate(value) + formatEra(value),
-            (text, _) -> LocalDate.ofEpochDay(DateTimeParser.parseDate(text, 0, text.length)),
+            DateTimeWords.withWords(
+                    (text, _) -> LocalDate.ofEpochDay(DateTimeParser.parseDate(text, 0, text.length)),
+                    ZonedDateTime::toLocalDate),
             value -> Ints.toByteArray(Ints.saturatedCast(value.toEpochDay() - DateTimes.POSTGRES_EPOCH_DAY)),
             input -> LocalDate.ofEpochDay(DateTimes.decodeDate(input.getInt())));
     static final Codec TIME = new FunctionCodec<>(
@@ -28,14 +31,18 @@ final class DateTimeCodecs {
     static final Codec TIMESTAMP = new FunctionCodec<>(
             LocalDateTime.class,
             (value, _) -> formatDateTime(value, ""),
-            (text, _) -> DateTimes.toLocalDateTime(DateTimeParser.parseTimestamp(text, 0, text.length)),
+            DateTimeWords.withWords(
+                    (text, _) -> DateTimes.toLocalDateTime(DateTimeParser.parseTimestamp(text, 0, text.length)),
+                    ZonedDateTime::toLocalDateTime),
             value -> Longs.toByteArray(DateTimes.toEpochMicros(value) - DateTimes.POSTGRES_EPOCH_MICROS),
             input -> DateTimes.toLocalDateTime(DateTimes.decodeTimestamp(input.getLong())));
     static final Codec TIMESTAMPTZ = new FunctionCodec<>(
             Instant.class,
             DateTimeCodecs::formatInstant,
-            (text, timeZone) ->
-                    DateTimes.toInstant(DateTimeParser.parseTimestampWithZone(text, 0, text.length, timeZone)),
+            DateTimeWords.withWords(
+                    (text, timeZone) ->
+                            DateTimes.toInstant(DateTimeParser.parseTimestampWithZone(text, 0, text.length, timeZone)),
+                    ZonedDateTime::toInstant),
             value -> Longs.toByteArray(DateTimes.toEpochMicros(value) - DateTimes.POSTGRES_EPOCH_MICROS),
             input -> DateTimes.toInstant(DateTimes.decodeTimestamp(input.getLong())));
 

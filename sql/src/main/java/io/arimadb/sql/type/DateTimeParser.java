@@ -1,6 +1,5 @@
 package io.arimadb.sql.type;
 
-import com.google.common.base.Ascii;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.time.LocalDate;
@@ -133,8 +132,7 @@ public final class DateTimeParser {
         if (sign == 0) {
             String name = TextValues.decodeUtf8(bytes, position, end).trim();
             checkSyntax(!hasDigit());
-            return TimeZones.findTimeZone(Ascii.equalsIgnoreCase(name, "Z") ? "UTC" : name)
-                    .orElseThrow(this::createSyntaxError);
+            return TimeZones.findNamedZone(name).orElseThrow(this::createSyntaxError);
         }
         int hours = readNumber(1, 2);
         int minutes = acceptByte(':') || hasDigit() ? readNumber(2, 2) : 0;

@@ -1,5 +1,10 @@
 package io.arimadb.sql.type;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.time.Instant;
@@ -21,7 +26,36 @@ public final class DateTimes {
 
     private static final long MAX_EPOCH_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
 
+    private static final ImmutableMap<String, String> UNITS_BY_SPELLING = indexUnits("""
+            microsecond microseconds us usec usecs usecond useconds
+            millisecond milliseconds ms msec msecs msecond mseconds
+            second seconds s sec secs
+            minute minutes m min mins
+            hour hours h hr hrs
+            day days d
+            week weeks w
+            month months mon mons
+            quarter qtr
+            year years y yr yrs
+            decade decades dec decs
+            century centuries c cent
+            millennium millennia millenniums mil mils""");
+
     private DateTimes() {}
+
+    private static ImmutableMap<String, String> indexUnits(String lines) {
+        ImmutableMap.Builder<String, String> units = ImmutableMap.builder();
+        lines.lines()
+                .map(Splitter.on(' ')::splitToList)
+                .forEach(spellings -> spellings.forEach(spelling -> units.put(spelling, spellings.getFirst())));
+        return units.buildOrThrow();
+    }
+
+    /** Returns the singular name of a unit such as {@code HRS}. Any other word is returned in lower case. */
+    public static String normalizeUnit(String spelling) {
+        String lowerCase = Ascii.toLowerCase(spelling);
+        return requireNonNullElse(UNITS_BY_SPELLING.get(lowerCase), lowerCase);
+    }
 
     public static long toEpochMicros(Instant instant) {
         return Math.addExact(Math.multiplyExact(instant.getEpochSecond(), MICROS_PER_SECOND), instant.getNano() / 1000);

@@ -3,6 +3,8 @@ package io.arimadb.sql.type;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -17,7 +19,10 @@ import java.util.regex.Pattern;
 final class IntervalCodec implements Codec {
     private static final Pattern COMPONENT = Pattern.compile(
             "\\s*+(?<sign>[+-]?)(?:(?<hours>\\d{1,10}):(?<minutes>\\d\\d?)(?::(?<seconds>\\d\\d?(?:\\.\\d{1,9})?))?"
-                    + "|(?<amount>\\d{1,18}(?:\\.\\d{1,18})?)\\s*+(?<unit>[a-z]++))");
+                    + "|(?<amount>\\d{1,18}(?:\\.\\d{0,18})?|\\.\\d{1,18})(?:\\s*+(?<unit>[a-z]++),?|(?=\\s++[+-]?\\d++:)|(?<end>\\z)))");
+    private static final Pattern ISO_DURATION =
+            Pattern.compile("p(?=.)((?:-?[\\d.]++[ymwd])*+)(?:t((?:-?[\\d.]++[hms])++))?");
+    private static final String NEGATION_SUFFIX = " ago";
     private static final BigDecimal DAYS_PER_MONTH = BigDecimal.valueOf(30);
 
     @Override
@@ -48,14 +53,24 @@ final class IntervalCodec implements Codec {
 
     @Override
     public Object parseText(String text, ZoneId timeZone) {
-        String normalized = Ascii.toLowerCase(text.strip());
+        String normalized = Ascii.toLowerCase(CharMatcher.is('@').trimLeadingFrom(text.strip()));
+        Matcher iso = ISO_DURATION.matcher(normalized);
+        if (iso.matches()) {
+            return parseComponents(iso.group(1).replace("m", "mon") + Strings.nullToEmpty(iso.group(2)), 1);
+        }
+        return normalized.endsWith(NEGATION_SUFFIX)
+                ? parseComponents(normalized.substring(0, normalized.length() - NEGATION_SUFFIX.length()), -1)
+                : parseComponents(normalized, 1);
+    }
+
+    private static PgInterval parseComponents(String normalized, int overallSign) {
         Matcher matcher = COMPONENT.matcher(normalized);
         PgInterval sum = new PgInterval(0, 0, 0);
         int position = 0;
         do {
             checkArgument(matcher.region(position, normalized.length()).lookingAt());
             PgInterval component = parseComponent(matcher);
-            int sign = matcher.group("sign").equals("-") ? -1 : 1;
+            int sign = matcher.group("sign").equals("-") ? -overallSign : overallSign;
             sum = new PgInterval(
                     Math.addExact(sum.months(), sign * component.months()),
                     Math.addExact(sum.days(), sign * component.days()),
@@ -72,18 +87,29 @@ final class IntervalCodec implements Codec {
             return scaleUnit(seconds.add(BigDecimal.valueOf(60 * minutes)), 0, 0, DateTimes.MICROS_PER_SECOND);
         }
         BigDecimal amount = new BigDecimal(matcher.group("amount"));
-        return switch (matcher.group("unit")) {
-            case "y", "year", "years" -> scaleUnit(amount, 12, 0, 0);
-            case "mon", "mons", "month", "months" -> scaleUnit(amount, 1, 0, 0);
-            case "w", "week", "weeks" -> scaleUnit(amount, 0, 7, 0);
-            case "d", "day", "days" -> scaleUnit(amount, 0, 1, 0);
-            case "h", "hour", "hours" -> scaleUnit(amount, 0, 0, 3600 * DateTimes.MICROS_PER_SECOND);
-            case "m", "min", "mins", "minute", "minutes" -> scaleUnit(amount, 0, 0, 60 * DateTimes.MICROS_PER_SECOND);
-            case "s", "sec", "secs", "second", "seconds" -> scaleUnit(amount, 0, 0, DateTimes.MICROS_PER_SECOND);
-            case "ms", "millisecond", "milliseconds" -> scaleUnit(amount, 0, 0, 1000);
-            case "us", "microsecond", "microseconds" -> scaleUnit(amount, 0, 0, 1);
-            default -> throw new IllegalArgumentException("unknown interval unit " + matcher.group("unit"));
+        // A number without a unit is seconds at the end, and days before a time.
+        String unit =
+                Objects.requireNonNullElse(matcher.group("unit"), matcher.group("end") != null ? "second" : "day");
+        return switch (DateTimes.normalizeUnit(unit)) {
+            case "century" -> scaleYears(amount, 100);
+            case "decade" -> scaleYears(amount, 10);
+            case "year" -> scaleYears(amount, 1);
+            case "month" -> scaleUnit(amount, 1, 0, 0);
+            case "week" -> scaleUnit(amount, 0, 7, 0);
+            case "day" -> scaleUnit(amount, 0, 1, 0);
+            case "hour" -> scaleUnit(amount, 0, 0, 3600 * DateTimes.MICROS_PER_SECOND);
+            case "minute" -> scaleUnit(amount, 0, 0, 60 * DateTimes.MICROS_PER_SECOND);
+            case "second" -> scaleUnit(amount, 0, 0, DateTimes.MICROS_PER_SECOND);
+            case "millisecond" -> scaleUnit(amount, 0, 0, 1000);
+            case "microsecond" -> scaleUnit(amount, 0, 0, 1);
+            default -> throw new IllegalArgumentException("unknown interval unit " + unit);
         };
+    }
+
+    /** A fraction of a year is rounded to whole months. */
+    private static PgInterval scaleYears(BigDecimal amount, long unitYears) {
+        return scaleUnit(
+                amount.multiply(BigDecimal.valueOf(12 * unitYears)).setScale(0, RoundingMode.HALF_EVEN), 1, 0, 0);
     }
 
     /** Multiplies a unit by {@code amount}; the fraction of each field carries into the next smaller field. */

@@ -11,6 +11,7 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,8 @@ public enum PgType {
     INTERVAL(1186, "interval", 16, new IntervalCodec()),
     /** {@code BigDecimal}, or {@code Double} for NaN and the infinities. */
     NUMERIC(1700, "numeric", -1, new NumericCodec()),
+    /** A row constructor, which exists only inside a query. */
+    RECORD(2249, "record", -1, ScalarCodecs.TEXT),
     /** {@code java.util.UUID}. */
     UUID(2950, "uuid", 16, ScalarCodecs.UUID_CODEC),
 

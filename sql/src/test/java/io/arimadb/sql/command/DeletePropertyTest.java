@@ -49,7 +49,7 @@ class DeletePropertyTest extends SqlTestBase {
             timestamp,   Australia/Melbourne, 2024-10-06T02:30, 15
             timestamp,   Australia/Lord_Howe, 2024-10-06T02:15, 5
             timestamp,   Pacific/Apia,        2011-12-30T12:00, 180
-            timestamptz, Australia/Melbourne, 2024-04-06T16:00, 90
+            timestamptz, Australia/Melbourne, 2024-04-07T02:30, 15
             date,        America/Havana,      2024-11-03T00:30, 150
             date,        America/Sao_Paulo,   2018-11-04T00:00, 360
             """)
@@ -66,13 +66,14 @@ class DeletePropertyTest extends SqlTestBase {
                 case 1 -> "timestamp '" + time + "'";
                 case 2 -> "date '" + time.toLocalDate() + "'";
                 case 3 -> "timestamptz '" + time + "' - interval '1 hour'";
+                case 4 -> "'" + time.atZone(ZoneId.of(zone)).toOffsetDateTime() + "'";
                 default -> "timestamptz '" + time.atZone(ZoneId.of(zone)).toOffsetDateTime() + "'";
             };
         });
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1L << 40})
+    @ValueSource(longs = {0, 1L << 53, Long.MAX_VALUE - 12, Long.MIN_VALUE + 13})
     void agreesOnIntegers(long center) throws SQLException {
         execute(
                 "CREATE TABLE t AS SELECT (%d + i)::bigint AS ts, i, i / 4.0::float8 AS x FROM generate_series(-12, 12) i"

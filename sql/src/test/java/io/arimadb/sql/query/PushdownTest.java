@@ -14,6 +14,7 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -98,6 +99,11 @@ class PushdownTest {
         @Override
         public ZoneId getTimeZone() {
             return ZoneOffset.UTC;
+        }
+
+        @Override
+        public Instant getTransactionStartTime() {
+            return Instant.EPOCH;
         }
 
         @Override

@@ -114,7 +114,7 @@ class QueryExecutionTest extends SqlTestBase {
         assertSqlError("54000", () -> execute("SELECT repeat('ab', 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT generate_series(1, 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT " + "(".repeat(10_000) + "1" + ")".repeat(10_000)));
-        assertSqlError("54000", () -> execute("SELECT " + "round(".repeat(30) + "1" + ")".repeat(30)));
+        assertSqlError("54000", () -> execute("SELECT " + "nullif(".repeat(30) + "1" + ", 0)".repeat(30)));
         assertSqlError("54000", () -> execute("SELECT 1" + " + 1".repeat(20_000)));
         assertSqlError("54000", () -> execute("SELECT " + "NOT ".repeat(40_000) + "true"));
         assertSqlError("54000", () -> execute("SELECT 1" + " UNION SELECT 1".repeat(15_000)));

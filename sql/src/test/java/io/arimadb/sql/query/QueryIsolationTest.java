@@ -56,7 +56,7 @@ class QueryIsolationTest extends SqlTestBase {
 
     @Test
     void locksTheEmbeddedEngineAsASecondBarrier() throws IOException {
-        try (Database database = new Database("", PgCatalog::describeBaseView)) {
+        try (Database database = new Database(List.of(), "", PgCatalog::describeBaseView)) {
             for (String sql :
                     List.of("SET enable_external_access = true", "SELECT * FROM read_csv(" + createFile() + ")")) {
                 assertThatThrownBy(

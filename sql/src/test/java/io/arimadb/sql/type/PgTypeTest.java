@@ -81,11 +81,11 @@ class PgTypeTest {
             FLOAT4     | 1e39                | 22003
             NUMERIC    | 1e999999999         | 22003
             DATE       | 2021-02-29          | 22008
-            DATE       | 01/02/2020          | 22007
+            DATE       | 01/02/2020          | 0A000
             TIMESTAMP  | 2020-01-01 24:00:01 | 22008
-            TIMESTAMP  | 2020-01-01 01:00 PM | 22007
-            TIMESTAMP  | 0044-03-15 BC       | 22007
-            TIMESTAMP  | infinity            | 22007
+            TIMESTAMP  | 2020-01-01 01:00 PM | 0A000
+            TIMESTAMP  | 0044-03-15 BC       | 0A000
+            TIMESTAMP  | infinity            | 0A000
             INT4_ARRAY | {{1},{2}}           | 22P02
             """)
     void refusesInvalidTextAndNamesIt(PgType type, String input, String expectedSqlState) {

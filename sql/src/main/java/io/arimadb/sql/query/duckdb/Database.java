@@ -2,17 +2,17 @@ package io.arimadb.sql.query.duckdb;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
-import io.arimadb.sql.type.PgType;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -27,6 +27,7 @@ public final class Database implements AutoCloseable {
 
     private static final long INTERRUPT_POLL_MILLIS = 50;
 
+    /** The disabled optimizers would merge expressions that differ only in equal intervals, such as 1 month and 30 days. */
     private static final String SETTINGS = """
             SET threads = 1;
             SET async_threads = 0;
@@ -39,7 +40,7 @@ public final class Database implements AutoCloseable {
             SET GLOBAL Calendar = 'gregorian';
             SET autoinstall_known_extensions = false;
             SET autoload_known_extensions = false;
-            SET allowed_configs = ['TimeZone'];
+            SET disabled_optimizers = 'common_subexpressions,common_aggregate';
             SET enable_external_access = false;
             SET lock_configuration = true;
             """.formatted(MEMORY_LIMIT_MIB);
@@ -47,6 +48,7 @@ public final class Database implements AutoCloseable {
     private final Set<DatabaseConnection> connections = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService interruptPoller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("query-interrupt-poller").daemon().factory());
+    private final List<ScalarFunction> functions;
     private long handle;
 
     /**
@@ -54,7 +56,11 @@ public final class Database implements AutoCloseable {
      *
      * @param sourcesByName the sources that the script's views and macros refer to
      */
-    public Database(String setupScript, Function<String, ScanSource> sourcesByName) {
+    public Database(List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName) {
+        this.functions = ImmutableList.<ScalarFunction>builder()
+                .add(ScalarCalls.PACK_INTERVAL)
+                .addAll(functions)
+                .build();
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment output = arena.allocate(JAVA_LONG);
             DuckDbErrors.checkState(NativeFunction.CREATE_CONFIG.call(output.address()), "create its configuration");
@@ -71,8 +77,8 @@ public final class Database implements AutoCloseable {
             DuckDbErrors.checkState(state, "start");
             handle = output.get(JAVA_LONG, 0);
         }
-        try (DatabaseConnection connection = connect(sourcesByName)) {
-            connection.registerScanFunction();
+        try (DatabaseConnection connection = connect(sourcesByName, ZoneOffset.UTC)) {
+            connection.registerFunctions();
             connection.runScript(SETTINGS + setupScript);
         }
         var _ = interruptPoller.scheduleWithFixedDelay(
@@ -82,16 +88,9 @@ public final class Database implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    /** Returns the types that DuckDB infers for the parameters of {@code sql}, by name. The others are absent. */
-    public Map<String, PgType> inferParameterTypes(String sql, Function<String, ScanSource> sourcesByName) {
-        try (DatabaseConnection connection = connect(sourcesByName)) {
-            return connection.prepareStatement(sql).getParameterTypes();
-        }
-    }
-
     /** Returns the result columns of {@code sql}. It opens no scan. */
     public List<ResultColumn> describeQuery(String sql, Function<String, ScanSource> sourcesByName) {
-        try (DatabaseConnection connection = connect(sourcesByName)) {
+        try (DatabaseConnection connection = connect(sourcesByName, ZoneOffset.UTC)) {
             return connection.prepareStatement(sql).getColumns();
         }
     }
@@ -106,9 +105,8 @@ public final class Database implements AutoCloseable {
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName,
             ZoneId timeZone) {
-        DatabaseConnection connection = connect(sourcesByName);
+        DatabaseConnection connection = connect(sourcesByName, timeZone);
         try {
-            connection.setTimeZone(timeZone);
             return connection.prepareStatement(sql).execute(parametersByName);
         } catch (RuntimeException | Error e) {
             connection.close();
@@ -116,12 +114,12 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private synchronized DatabaseConnection connect(Function<String, ScanSource> sourcesByName) {
+    private synchronized DatabaseConnection connect(Function<String, ScanSource> sourcesByName, ZoneId timeZone) {
         if (handle == 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator is shutting down");
         }
-        DatabaseConnection connection =
-                new DatabaseConnection(handle, new ScanFunction(sourcesByName), connections::remove);
+        DatabaseConnection connection = new DatabaseConnection(
+                handle, new ScanFunction(sourcesByName), new ScalarCalls(functions, timeZone), connections::remove);
         connections.add(connection);
         return connection;
     }

@@ -4,11 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.arimadb.common.Blocking;
-import io.arimadb.sql.token.SqlQuoting;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,20 +18,27 @@ final class DatabaseConnection implements AutoCloseable {
     private final MemorySegment statementPointer = outputArena.allocate(JAVA_LONG);
     private final MemorySegment result = outputArena.allocate(NativeFunction.RESULT_LAYOUT);
     private final ScanFunction scanFunction;
+    private final ScalarCalls scalarCalls;
     private final Consumer<DatabaseConnection> closeListener;
     private long handle;
     private volatile @Nullable Thread callingThread;
 
-    DatabaseConnection(long database, ScanFunction scanFunction, Consumer<DatabaseConnection> closeListener) {
+    DatabaseConnection(
+            long database,
+            ScanFunction scanFunction,
+            ScalarCalls scalarCalls,
+            Consumer<DatabaseConnection> closeListener) {
         this.scanFunction = scanFunction;
+        this.scalarCalls = scalarCalls;
         this.closeListener = closeListener;
         MemorySegment output = outputArena.allocate(JAVA_LONG);
         DuckDbErrors.checkState(NativeFunction.CONNECT.call(database, output.address()), "connect");
         handle = output.get(JAVA_LONG, 0);
     }
 
-    void registerScanFunction() {
+    void registerFunctions() {
         ScanFunction.registerFunction(handle);
+        runScript(scalarCalls.registerFunctions(handle));
     }
 
     void runScript(String script) {
@@ -44,14 +48,6 @@ final class DatabaseConnection implements AutoCloseable {
             checkResult();
         } finally {
             NativeFunction.DESTROY_RESULT.call(result.address());
-        }
-    }
-
-    void setTimeZone(ZoneId timeZone) {
-        ZoneId normalized = timeZone.normalized();
-        if (!normalized.equals(ZoneOffset.UTC)) {
-            String name = normalized instanceof ZoneOffset ? "GMT" + normalized.getId() : normalized.getId();
-            runScript("SET TimeZone = " + SqlQuoting.quoteString(name));
         }
     }
 
@@ -98,7 +94,7 @@ final class DatabaseConnection implements AutoCloseable {
         }
         callingThread = Thread.currentThread();
         try {
-            return scanFunction.callWithCallbacks(nativeCall);
+            return scanFunction.callWithCallbacks(() -> scalarCalls.callWithCallbacks(nativeCall));
         } finally {
             callingThread = null;
         }

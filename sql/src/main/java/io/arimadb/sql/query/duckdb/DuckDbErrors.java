@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import java.time.DateTimeException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,22 +18,6 @@ final class DuckDbErrors {
                     ErrorCode.OUT_OF_MEMORY,
                     "the query exceeds the coordinator's query memory limit of " + Database.MEMORY_LIMIT_MIB
                             + " MiB; restrict its time range or add a LIMIT"),
-            new Rule(
-                    "Binder Error: (?:Referenced )?column \"?(.*?)\"? (?:(?:was )?not found|referenced that)",
-                    ErrorCode.UNDEFINED_COLUMN,
-                    "column \"$1\" does not exist"),
-            new Rule(
-                    "Binder Error: .* \"(.*)\" does not have a column named \"(.*)\"",
-                    ErrorCode.UNDEFINED_COLUMN,
-                    "column $1.$2 does not exist"),
-            new Rule(
-                    "Binder Error: Referenced table \"(.*)\" not found",
-                    ErrorCode.UNDEFINED_TABLE,
-                    "missing FROM-clause entry for table \"$1\""),
-            new Rule(
-                    "Binder Error: Ambiguous reference to column name \"(.*?)\"",
-                    ErrorCode.AMBIGUOUS_COLUMN,
-                    "column reference \"$1\" is ambiguous"),
             new Rule(
                     "Binder Error: (.*(?:must appear in the GROUP BY|cannot contain aggregates|cannot be nested).*)",
                     ErrorCode.GROUPING_ERROR,
@@ -65,6 +50,9 @@ final class DuckDbErrors {
             new Rule("Permission Error: (.*)", ErrorCode.INSUFFICIENT_PRIVILEGE, "$1"),
             new Rule("Not implemented Error: (.*)", ErrorCode.FEATURE_NOT_SUPPORTED, "not supported: $1"));
 
+    private static final String ENCODED_PREFIX = "arimadb ";
+    private static final Pattern ENCODED_ERROR = Pattern.compile("[\\w ]+ Error: " + ENCODED_PREFIX + "(\\w+): (.*)");
+
     private record Rule(Pattern pattern, ErrorCode code, String replacement) {
         Rule(String pattern, ErrorCode code, String replacement) {
             this(Pattern.compile(pattern, Pattern.CASE_INSENSITIVE), code, replacement);
@@ -73,12 +61,29 @@ final class DuckDbErrors {
 
     private DuckDbErrors() {}
 
+    /** Returns a message from which {@link #checkMessage} restores the failure of a {@link ScalarFunction}. */
+    static String encodeError(Throwable failure) {
+        return ENCODED_PREFIX
+                + switch (failure) {
+                    case ArimadbException error -> error.getCode().name() + ": " + error.getMessage();
+                    case ArithmeticException _, DateTimeException _ ->
+                        ErrorCode.DATETIME_FIELD_OVERFLOW.name() + ": value out of range: " + failure.getMessage();
+                    case StackOverflowError _ ->
+                        ErrorCode.LIMIT_EXCEEDED.name() + ": the text is too long for its regular expression";
+                    default -> ErrorCode.INTERNAL_ERROR.name() + ": " + failure;
+                };
+    }
+
     /** Throws the error whose message is at {@code messagePointer}, unless that is 0. */
     static void checkMessage(long messagePointer) {
         if (messagePointer == 0) {
             return;
         }
         String message = Ascii.truncate(NativeFunction.readString(messagePointer), 1000, "...");
+        Matcher encoded = ENCODED_ERROR.matcher(message);
+        if (encoded.lookingAt()) {
+            throw new ArimadbException(ErrorCode.valueOf(encoded.group(1)), encoded.group(2));
+        }
         for (Rule rule : RULES) {
             Matcher matcher = rule.pattern().matcher(message);
             if (matcher.lookingAt()) {

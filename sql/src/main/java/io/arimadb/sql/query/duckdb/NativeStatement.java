@@ -4,12 +4,9 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
-import io.arimadb.sql.type.PgType;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +19,6 @@ final class NativeStatement {
     NativeStatement(DatabaseConnection connection, long handle) {
         this.connection = connection;
         this.handle = handle;
-    }
-
-    Map<String, PgType> getParameterTypes() {
-        Map<String, PgType> types = new HashMap<>();
-        getParameterNumbers()
-                .forEach(number -> VectorType.readAndDestroy(NativeFunction.PARAM_LOGICAL_TYPE.call(handle, number))
-                        .ifPresent(type -> types.put(getParameterName(number), type.toPgType())));
-        return types;
     }
 
     List<ResultColumn> getColumns() {

@@ -1,19 +1,10 @@
 package io.arimadb.sql.query.duckdb;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import com.google.common.base.Throwables;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.PgType;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -47,9 +38,7 @@ final class ScanFunction implements AutoCloseable {
     private record OpenScan(Scan scan, List<VectorType> types) {}
 
     private record Callback(BiConsumer<ScanFunction, long[]> body, NativeFunction errorSetter) {
-        /** An exception that escaped into native code would abort the process. */
-        @SuppressWarnings("UnusedMethod") // Called through a method handle.
-        void invoke(long[] arguments) {
+        private void invoke(long[] arguments) {
             try {
                 body.accept(CURRENT.get(), arguments);
             } catch (Throwable e) {
@@ -61,18 +50,7 @@ final class ScanFunction implements AutoCloseable {
         }
 
         long createStub(int parameterCount) {
-            try {
-                MethodHandle handle = MethodHandles.lookup()
-                        .bind(this, "invoke", MethodType.methodType(void.class, long[].class))
-                        .asCollector(long[].class, parameterCount);
-                FunctionDescriptor descriptor = FunctionDescriptor.ofVoid(
-                        Collections.nCopies(parameterCount, JAVA_LONG).toArray(MemoryLayout[]::new));
-                return Linker.nativeLinker()
-                        .upcallStub(handle, descriptor, Arena.global())
-                        .address();
-            } catch (ReflectiveOperationException e) {
-                throw new LinkageError("cannot create a DuckDB callback", e);
-            }
+            return new NativeCallback(this::invoke).createStub(parameterCount);
         }
     }
 

@@ -51,9 +51,19 @@ final class VectorReader {
         List<@Nullable Object> values = new ArrayList<>(rowCount);
         for (int row = 0; row < rowCount; row++) {
             boolean isValid = validity == null || validity.get(row);
-            values.add(isValid ? readValue(data, (long) row * type.byteSize(), type, elements) : null);
+            long offset = (long) row * type.byteSize();
+            // A constant argument of a function arrives once for each row, and is decoded only once.
+            Object previous = row > 0 && type.kind() == VectorType.Kind.VARCHAR && repeatsPreviousString(data, offset)
+                    ? values.getLast()
+                    : null;
+            values.add(!isValid ? null : previous != null ? previous : readValue(data, offset, type, elements));
         }
         return values;
+    }
+
+    private static boolean repeatsPreviousString(MemorySegment data, long offset) {
+        return data.get(JAVA_LONG, offset) == data.get(JAVA_LONG, offset - 16)
+                && data.get(JAVA_LONG, offset + 8) == data.get(JAVA_LONG, offset - 8);
     }
 
     private static @Nullable BitSet readValidity(long vector, int rowCount) {

@@ -1,22 +1,27 @@
 package io.arimadb.sql.query.duckdb;
 
 import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_FLOAT;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgInterval;
 import io.arimadb.storage.ColumnVector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
+import java.time.LocalTime;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Fills one output vector of a scan. It is valid only during the callback that created it. */
+/** Fills one output vector of a scan or function. It is valid only during the callback that created it. */
 final class VectorWriter {
     private final long vector;
     private final VectorType type;
@@ -59,9 +64,23 @@ final class VectorWriter {
                 writePair(
                         row, integer.longValue(), integer.shiftRight(Long.SIZE).longValue());
             }
-            case VARCHAR -> writeString(row, (String) value);
+            case TIME -> data.setAtIndex(JAVA_LONG, row, ((LocalTime) value).toNanoOfDay() / 1000);
+            case INTERVAL -> {
+                PgInterval interval = (PgInterval) value;
+                writePair(
+                        row,
+                        ((long) interval.days() << Integer.SIZE) | Integer.toUnsignedLong(interval.months()),
+                        interval.micros());
+            }
+            case UUID ->
+                writePair(
+                        row,
+                        ((UUID) value).getLeastSignificantBits(),
+                        ((UUID) value).getMostSignificantBits() ^ Long.MIN_VALUE);
+            case VARCHAR -> writeBytes(row, ((String) value).getBytes(UTF_8));
+            case BLOB -> writeBytes(row, (byte[]) value);
             case LIST -> writeList(row, (List<?>) value);
-            default -> throw new IllegalArgumentException("a scan cannot return the type " + type);
+            default -> throw new IllegalArgumentException("cannot write the type " + type);
         }
     }
 
@@ -75,10 +94,10 @@ final class VectorWriter {
         data.setAtIndex(JAVA_LONG, 2 * row + 1, second);
     }
 
-    private void writeString(long row, String text) {
+    private void writeBytes(long row, byte[] value) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment bytes = arena.allocateFrom(text);
-            NativeFunction.VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(vector, row, bytes.address(), bytes.byteSize() - 1);
+            MemorySegment bytes = arena.allocateFrom(JAVA_BYTE, value);
+            NativeFunction.VECTOR_ASSIGN_STRING_ELEMENT_LEN.call(vector, row, bytes.address(), value.length);
         }
     }
 

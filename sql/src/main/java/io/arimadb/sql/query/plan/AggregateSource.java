@@ -3,6 +3,7 @@ package io.arimadb.sql.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import com.google.common.collect.Streams;
 import io.arimadb.coordinator.table.Aggregates;
@@ -11,6 +12,7 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.translate.SqlType;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.ColumnType;
@@ -27,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** The single row of aggregates that the workers compute over {@code input}. */
 record AggregateSource(TableSource input, List<Aggregate> aggregates) implements Source {
     /** A call of count_star, count, sum, min, max or avg. The column is irrelevant for count_star. */
-    record Aggregate(String functionName, int columnIndex, ColumnType columnType) {
-        /** Returns PostgreSQL's result type, or empty if the workers cannot compute this aggregate. */
+    record Aggregate(String functionName, int columnIndex, ColumnType columnType, boolean isDeclaredNumeric) {
+        /** Returns the type of the scanned value, or empty if the workers cannot compute this aggregate. */
         Optional<PgType> findResultType() {
             PgType type = ColumnTypes.toPgType(columnType);
             return Optional.ofNullable(
@@ -40,11 +42,21 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
                             switch (columnType) {
                                 case SMALLINT, INTEGER -> PgType.INT8;
                                 case BIGINT -> PgType.NUMERIC;
-                                case REAL, DOUBLE_PRECISION -> PgType.FLOAT8;
+                                case REAL, DOUBLE_PRECISION -> type;
                                 default -> null;
                             };
                         default -> null;
                     });
+        }
+
+        private SqlType getSqlType() {
+            PgType scannedType = findResultType().orElseThrow();
+            if (scannedType != PgType.FLOAT8 || !(isDeclaredNumeric || columnType.isInteger())) {
+                return SqlType.ofScanned(scannedType);
+            }
+            return functionName.equals("min") || functionName.equals("max")
+                    ? SqlType.STORED_NUMERIC
+                    : SqlType.of(PgType.NUMERIC);
         }
 
         private boolean readsColumn() {
@@ -74,6 +86,11 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
     @Override
     public List<ResultColumn> getColumns() {
         return createRowType().getColumns();
+    }
+
+    @Override
+    public List<SqlType> getTypes() {
+        return Lists.transform(aggregates, Aggregate::getSqlType);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.plan;
 
-import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.function.Functions;
@@ -24,8 +23,6 @@ import java.util.Set;
 final class Analyzer {
     /** Keeps the name of a common table expression from ever resolving to an object of DuckDB. */
     private static final String COMMON_TABLE_SUFFIX = ":cte";
-
-    private static final ImmutableSet<String> BUILT_IN_TABLE_FUNCTIONS = ImmutableSet.of("generate_series", "unnest");
 
     private final Compiler compiler;
     /** The analyzed common table expressions in scope, outermost first. */
@@ -110,8 +107,7 @@ final class Analyzer {
             throw createUnsupportedError("TABLESAMPLE");
         }
         switch (table.getText("type")) {
-            case "EMPTY", "SUBQUERY" -> analyzeTree(table);
-            case "EXPRESSION_LIST" -> resolveValues(table);
+            case "EMPTY", "SUBQUERY", "EXPRESSION_LIST" -> analyzeTree(table);
             case "JOIN" -> {
                 resolveTable(table.getNode("left"), select);
                 resolveTable(table.getNode("right"), select);
@@ -123,11 +119,6 @@ final class Analyzer {
         }
     }
 
-    private void resolveValues(Node values) {
-        analyzeTree(values);
-        values.replaceWith(Nodes.createValuesSubquery(values));
-    }
-
     private void resolveName(Node table, Node select) {
         String name = table.getText("table_name");
         String schema = table.getText("schema_name");
@@ -137,9 +128,9 @@ final class Analyzer {
         if (table.hasValue("catalog_name")) {
             throw createUnsupportedError("a database name in a table reference");
         } else if (schema.isEmpty() && commonTableNames.contains(name)) {
-            Nodes.renameTable(table, name + COMMON_TABLE_SUFFIX);
+            table.setField("table_name", name + COMMON_TABLE_SUFFIX);
         } else if (catalogView.isPresent()) {
-            Nodes.renameTable(table, catalogView.get());
+            table.setField("table_name", catalogView.get());
         } else if (!schema.isEmpty() && !schema.equals("public")) {
             throw new ArimadbException(
                     ErrorCode.UNDEFINED_TABLE, "relation \"%s.%s\" does not exist".formatted(schema, name));
@@ -166,17 +157,6 @@ final class Analyzer {
                 throw createUnsupportedError("WITH ORDINALITY on " + name);
             }
             compiler.replaceTable(table, FunctionSource.create(function.get(), call, compiler, commonTables));
-        } else if (BUILT_IN_TABLE_FUNCTIONS.contains(name) || PgCatalog.hasFunction(name + "_rows")) {
-            Nodes.renameFunction(
-                    call,
-                    PgCatalog.hasFunction(name + "_rows") && !hasOrdinality ? PgCatalog.PREFIX + name + "_rows" : name);
-            if (BUILT_IN_TABLE_FUNCTIONS.contains(name) && !table.hasValue("column_name_alias")) {
-                table.setField("column_name_alias", List.of(table.getText("alias")));
-            }
-        } else {
-            throw new ArimadbException(
-                    ErrorCode.UNDEFINED_FUNCTION,
-                    "function %s does not exist or is not supported in FROM".formatted(name));
         }
     }
 

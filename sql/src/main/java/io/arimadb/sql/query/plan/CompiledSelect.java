@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
-import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,18 +23,12 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
         if (table == null
                 || table.hasValue("column_name_alias")
                 || query.getNode("cte_map").hasValue("map")
-                || table.findNode("function")
-                        .filter(call -> call.isCallOf(ScanSource.FUNCTION_NAME))
-                        .isEmpty()
+                || !table.hasValue("source_name")
                 || !query.getChildren("cte_map", "select_list", "from_table").isEmpty()
                 || SelectBlock.isGrouped(query)) {
             return Optional.empty();
         }
-        String sourceName = table.getNode("function")
-                .getArguments()
-                .getFirst()
-                .findLiteral("STRING")
-                .orElseThrow();
+        String sourceName = table.getText("source_name");
         Source source = requireNonNull(sources.get(sourceName));
         List<ResultColumn> sourceColumns = source.getColumns();
         List<ResultColumn> columns = new ArrayList<>();

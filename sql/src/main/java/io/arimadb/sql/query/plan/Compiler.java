@@ -1,23 +1,26 @@
 package io.arimadb.sql.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
-import io.arimadb.sql.query.syntax.ExpressionRewriter;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
-import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.TypeNames;
+import io.arimadb.sql.query.translate.Environment;
+import io.arimadb.sql.query.translate.QueryTranslator;
+import io.arimadb.sql.query.translate.SqlType;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +29,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Collects the sources and parameter types of one statement, and compiles its resolved syntax trees. */
-final class Compiler {
+final class Compiler implements Environment {
     private static final ImmutableMap<String, PgType> LITERAL_TYPES = ImmutableMap.of(
             "STRING", PgType.UNKNOWN, "INTEGER", PgType.NUMERIC, "NUMERIC", PgType.NUMERIC, "BOOLEAN", PgType.BOOL);
 
@@ -68,52 +71,40 @@ final class Compiler {
         sources.put(name, source);
         table.replaceWith(Node.create()
                 .setField("type", "TABLE_FUNCTION")
-                .setField("function", Nodes.createCall(ScanSource.FUNCTION_NAME, List.of(Nodes.createString(name))))
+                .setField("source_name", name)
                 .setField("column_name_alias", table.getTexts("column_name_alias")));
     }
 
     CompiledSelect compileSelect(Node query) {
-        List<Node> untyped = query.findAll(this::isUntypedParameter);
-        if (!untyped.isEmpty()) {
-            Map<String, PgType> inferred = inferParameterTypes(query);
-            untyped.forEach(parameter -> inferType(
-                    parameter,
-                    inferred.getOrDefault(ExpressionRewriter.PARAMETER_PREFIX + getNumber(parameter), PgType.TEXT)));
-        }
-        try {
-            return CompiledSelect.findProjection(query, sources).orElseGet(() -> describeQuery(query));
-        } catch (ArimadbException e) {
-            if (!e.getMessage().contains("//(INTERVAL")) {
-                throw e;
-            }
-            resolveIntervalDivisions(query);
-            return describeQuery(query);
-        }
+        return CompiledSelect.findProjection(query, sources).orElseGet(() -> {
+            QueryTranslator.Translation translation = QueryTranslator.translateStatement(query, this);
+            // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
+            var _ = describeQuery(translation.sql());
+            return new CompiledSelect(translation.columns(), execution -> execution.executeSql(translation.sql()));
+        });
     }
 
-    private CompiledSelect describeQuery(Node query) {
-        String sql = formatQuery(query);
-        return new CompiledSelect(
-                database.describeQuery(sql, this::describeSource), execution -> execution.executeSql(sql));
+    @Override
+    public ImmutableMap<String, SqlType> getSourceColumns(String sourceName) {
+        Source source = requireNonNull(sources.get(sourceName));
+        return Streams.zip(source.getColumns().stream().map(ResultColumn::name), source.getTypes().stream(), Map::entry)
+                .collect(ImmutableMap.toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
-    /**
-     * DuckDB's truncating operator {@code //} has PostgreSQL's semantics, but only its {@code /} accepts intervals. The
-     * tree has no types, so this keeps {@code //} wherever the query binds with it.
-     */
-    private void resolveIntervalDivisions(Node query) {
-        List<Node> divisions = query.findAll(node -> node.isCallOf("//"));
-        divisions.forEach(division -> Nodes.renameFunction(division.setField("is_operator", false), "/"));
-        // Equal expressions change together, since a GROUP BY expression must match its uses.
-        for (Collection<Node> group : Multimaps.index(
-                        divisions,
-                        division -> division.getArguments().toString().replaceAll("\"query_location\\w*\":\\d+", ""))
-                .asMap()
-                .values()) {
-            group.forEach(division -> Nodes.renameFunction(division, "//"));
-            if (tryCompile(() -> describeQuery(query)).isEmpty()) {
-                group.forEach(division -> Nodes.renameFunction(division, "/"));
-            }
+    @Override
+    public List<ResultColumn> describeQuery(String sql) {
+        return database.describeQuery(sql, this::describeSource);
+    }
+
+    @Override
+    public PgType getParameterType(int number) {
+        return parameterTypes.get(number - 1);
+    }
+
+    @Override
+    public void inferParameterType(int number, PgType type) {
+        if (getParameterType(number) == PgType.UNKNOWN) {
+            parameterTypes.set(number - 1, type);
         }
     }
 
@@ -167,12 +158,7 @@ final class Compiler {
                         .map(type -> new Value(type, type.parseText(literal.getText("text"), ZoneOffset.UTC))));
     }
 
-    private Map<String, PgType> inferParameterTypes(Node query) {
-        return tryCompile(() -> database.inferParameterTypes(formatQuery(query), this::describeSource))
-                .orElse(Map.of());
-    }
-
-    /** Returns the result of a speculative compilation, or empty if DuckDB cannot bind it. */
+    /** Returns the result of a speculative compilation, or empty if it fails. */
     static <T> Optional<T> tryCompile(Supplier<T> compilation) {
         try {
             return Optional.of(compilation.get());
@@ -184,24 +170,15 @@ final class Compiler {
         }
     }
 
-    private String formatQuery(Node query) {
-        return new SqlParser(database)
-                .formatQuery(ExpressionRewriter.rewriteQuery(query, number -> parameterTypes.get(number - 1)));
-    }
-
     private ScanSource describeSource(String name) {
         Source source = sources.get(name);
         return source == null ? PgCatalog.describeBaseView(name) : ScanSource.createEmpty(source.getColumns());
     }
 
     private void inferType(Node expression, PgType type) {
-        if (isUntypedParameter(expression)) {
-            parameterTypes.set(getNumber(expression) - 1, type);
+        if (expression.hasClass("PARAMETER")) {
+            inferParameterType(getNumber(expression), type);
         }
-    }
-
-    private boolean isUntypedParameter(Node node) {
-        return node.hasClass("PARAMETER") && parameterTypes.get(getNumber(node) - 1) == PgType.UNKNOWN;
     }
 
     private static int getNumber(Node parameter) {

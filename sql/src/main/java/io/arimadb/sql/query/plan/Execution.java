@@ -10,8 +10,7 @@ import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
-import io.arimadb.sql.query.syntax.ExpressionRewriter;
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -65,9 +64,12 @@ final class Execution {
     }
 
     private @Nullable String formatParameter(String name) {
-        Value value = name.equals(ExpressionRewriter.START_TIME_PARAMETER)
-                ? new Value(PgType.TIMESTAMPTZ, DateTimes.toInstant(DateTimes.toEpochMicros(scope.getStartTime())))
-                : getParameter(Integer.parseInt(name.substring(ExpressionRewriter.PARAMETER_PREFIX.length())));
+        Value value = switch (name) {
+            case Literals.STATEMENT_TIME_PARAMETER -> new Value(PgType.TIMESTAMPTZ, scope.getStartTime());
+            case Literals.TRANSACTION_TIME_PARAMETER ->
+                new Value(PgType.TIMESTAMPTZ, scope.getContext().getTransactionStartTime());
+            default -> getParameter(Integer.parseInt(name.substring(Literals.PARAMETER_PREFIX.length())));
+        };
         Object object = value.object();
         return object == null ? null : DuckDbValues.formatValue(object, value.type());
     }

@@ -1,13 +1,11 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Streams;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.query.syntax.NumericTypeProbe;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
@@ -26,21 +24,9 @@ public final class QueryPlan {
         Node query = new SqlParser(database).parseQuery(sql);
         Compiler compiler = new Compiler(database, scope, query, declaredTypes);
         Analyzer.resolveQuery(query, compiler);
-        CompiledSelect compiled = compiler.compileSelect(query);
-        List<ResultColumn> columns = NumericTypeProbe.createProbe(query)
-                .flatMap(probe -> Compiler.tryCompile(() -> compiler.compileSelect(probe)))
-                .map(probe -> Streams.zip(compiled.columns().stream(), probe.columns().stream(), QueryPlan::correctType)
-                        .toList())
-                .orElse(compiled.columns());
-        select = new CompiledSelect(columns, compiled.executor());
+        select = compiler.compileSelect(query);
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();
-    }
-
-    private static ResultColumn correctType(ResultColumn column, ResultColumn probed) {
-        return column.type() == PgType.FLOAT8 && probed.type() == PgType.NUMERIC
-                ? new ResultColumn(column.name(), PgType.NUMERIC)
-                : column;
     }
 
     public List<ResultColumn> getColumns() {

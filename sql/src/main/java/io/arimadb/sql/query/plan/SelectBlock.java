@@ -2,8 +2,8 @@ package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.query.syntax.BuiltInFunctions;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.sql.type.ComparisonOperator;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;

@@ -10,9 +10,10 @@ import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.plan.AggregateSource.Aggregate;
 import io.arimadb.sql.query.relation.TableColumns;
-import io.arimadb.sql.query.syntax.BuiltInFunctions;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.TokenRewriter;
+import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
@@ -75,7 +76,9 @@ final class TablePushdown {
                 || node.hasClass("SUBQUERY")
                 || node.hasType("DISTINCT_MODIFIER")
                 || node.hasType("COMPARE_IN")
-                || PgCatalog.readsCatalog(node.getFunctionName());
+                || node.isCallOf(TokenRewriter.LIKE_ANY)
+                || node.isCallOf(TokenRewriter.LIKE_ALL)
+                || PgCatalog.hasFunction(node.getFunctionName());
         return block.isSingleTable()
                 && !SelectBlock.isGrouped(select)
                 && select.getChildren("cte_map").stream().noneMatch(clause -> clause.containsMatch(changesRows));
@@ -149,7 +152,7 @@ final class TablePushdown {
                     && !call.isTrue("distinct")
                     && Lists.transform(call.getArguments(), argument -> argument.findLiteral("INTEGER"))
                             .equals(List.of(Optional.of("1")))) {
-                Nodes.renameFunction(call.setField("arguments", List.of()), "count_star");
+                call.setField("arguments", List.of()).setField("function_name", "count_star");
             }
         }
         List<Aggregate> aggregates =
@@ -167,11 +170,7 @@ final class TablePushdown {
             return List.of();
         }
         for (int index = 0; index < calls.size(); index++) {
-            Node column = Nodes.createColumnReference(AggregateSource.getColumnName(index));
-            boolean isNumeric = calls.get(index).isCallOf("avg")
-                    && aggregates.get(index).columnType().isInteger();
-            calls.get(index)
-                    .replaceWith(isNumeric ? Nodes.createCast(column, Nodes.createType("numeric", List.of())) : column);
+            calls.get(index).replaceWith(Nodes.createColumnReference(AggregateSource.getColumnName(index)));
         }
         return aggregates;
     }
@@ -191,7 +190,8 @@ final class TablePushdown {
                 .mapToObj(index -> new Aggregate(
                         call.getFunctionName(),
                         index,
-                        schema.columns().get(index).type()))
+                        schema.columns().get(index).type(),
+                        schema.columns().get(index).declaredNumeric()))
                 .filter(aggregate -> aggregate.findResultType().isPresent())
                 .findFirst();
     }

@@ -8,6 +8,8 @@ import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
@@ -24,6 +26,15 @@ record TableSource(
     @Override
     public List<ResultColumn> getColumns() {
         return TableColumns.getResultColumns(schema);
+    }
+
+    @Override
+    public List<SqlType> getTypes() {
+        return TableColumns.getVisibleColumns(schema).stream()
+                .map(column -> column.declaredNumeric()
+                        ? SqlType.STORED_NUMERIC
+                        : SqlType.of(ColumnTypes.toPgType(column.type())))
+                .toList();
     }
 
     @Override

@@ -40,6 +40,9 @@ public final class ColumnNames {
         }
         if (expression.hasValue("function_name")) {
             String name = expression.getFunctionName();
+            if (name.equals("&&") && expression.getArguments().getFirst().isCallOf("row")) {
+                return Optional.of("overlaps");
+            }
             boolean isOperator = expression.isTrue("is_operator") || OPERATOR_FUNCTIONS.contains(name);
             return isOperator
                     ? Optional.empty()
@@ -72,10 +75,7 @@ public final class ColumnNames {
             case "SCALAR" ->
                 subquery.getNode("subquery").getNode("node").getNodes("select_list").stream()
                         .findFirst()
-                        // The parser expands ARRAY(query) to an aggregate of a positional reference.
-                        .map(column -> column.containsMatch(node -> node.hasClass("POSITIONAL_REFERENCE"))
-                                ? "array"
-                                : getName(column));
+                        .map(ColumnNames::getName);
             default -> Optional.empty();
         };
     }

@@ -13,7 +13,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between SQL text and syntax trees with DuckDB's parser. */
+/** Converts SQL text to a syntax tree with DuckDB's parser. */
 public final class SqlParser {
     private final Database database;
 
@@ -23,9 +23,14 @@ public final class SqlParser {
 
     /** Parses one query in PostgreSQL's syntax. */
     public Node parseQuery(String sql) {
-        Node result = readTree(callFunction("json_serialize_sql($1::VARCHAR)", TokenRewriter.rewriteStatement(sql)));
+        Node result = readTree(serializeStatement(TokenRewriter.rewriteStatement(sql)));
         if (result.getText("error_message").startsWith("Max expression depth")) {
             throw createDepthError(null);
+        }
+        if (result.getText("error_message").startsWith("Unknown ordered aggregate")) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "WITHIN GROUP is not supported except for percentile_cont, percentile_disc and mode");
         }
         if (result.isTrue("error")) {
             ErrorCode code = result.getText("error_type").equals("parser")
@@ -38,14 +43,6 @@ public final class SqlParser {
             throw new ArimadbException(ErrorCode.SYNTAX_ERROR, "expected one query, got " + statements.size());
         }
         return statements.getFirst().getNode("node");
-    }
-
-    /** Returns the text of {@code query} in DuckDB's syntax. */
-    public String formatQuery(Node query) {
-        Node statements = Node.create()
-                .setField("error", false)
-                .setField("statements", List.of(Node.create().setField("node", query)));
-        return callFunction("json_deserialize_sql($1::VARCHAR::JSON)", statements.toString());
     }
 
     /** The JSON reader's nesting limit also bounds the recursion of every later pass over the tree. */
@@ -62,9 +59,12 @@ public final class SqlParser {
                 ErrorCode.LIMIT_EXCEEDED, "the query's operators or subqueries are nested too deeply", cause);
     }
 
-    private String callFunction(String call, String argument) {
+    private String serializeStatement(String sql) {
         try (RowCursor cursor = database.executeQuery(
-                "SELECT " + call, _ -> argument, _ -> ScanSource.createEmpty(List.of()), ZoneOffset.UTC)) {
+                "SELECT json_serialize_sql($1::VARCHAR)",
+                _ -> sql,
+                _ -> ScanSource.createEmpty(List.of()),
+                ZoneOffset.UTC)) {
             cursor.next();
             return (String) requireNonNull(cursor.getValue(0));
         }

@@ -2,20 +2,57 @@ package io.arimadb.sql.query.syntax;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.token.SqlQuoting;
 import io.arimadb.sql.token.Token;
 import io.arimadb.sql.token.Tokenizer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
  * Rewrites PostgreSQL syntax that DuckDB's parser rejects or conflates. Every token is printed anew, so DuckDB sees
  * lower-case identifiers, standard string literals and no comments.
  */
-final class TokenRewriter {
+public final class TokenRewriter {
+    /** The function that stands for ANY after LIKE. */
+    public static final String LIKE_ANY = "like any";
+
+    /** The function that stands for ALL after LIKE. */
+    public static final String LIKE_ALL = "like all";
+
+    private static final ImmutableSet<String> INTERVAL_UNITS =
+            ImmutableSet.of("year", "month", "day", "hour", "minute", "second");
+
+    /** Syntax of PostgreSQL that DuckDB's parser rejects or misreads, with the name that an error gives it. */
+    private static final ImmutableMap<List<String>, String> UNSUPPORTED_SYNTAX =
+            ImmutableMap.<List<String>, String>builder()
+                    .put(List.of("for", "update"), "a row lock")
+                    .put(List.of("for", "share"), "a row lock")
+                    .put(List.of("for", "no", "key"), "a row lock")
+                    .put(List.of("for", "key", "share"), "a row lock")
+                    .put(List.of("with", "ties"), "WITH TIES")
+                    .put(List.of("between", "symmetric"), "BETWEEN SYMMETRIC")
+                    .put(List.of("group", "by", "distinct"), "GROUP BY DISTINCT")
+                    .put(List.of("rows", "from", "("), "ROWS FROM")
+                    .put(List.of("similar"), "SIMILAR TO")
+                    .put(List.of("variadic"), "VARIADIC")
+                    .put(List.of("using", "<"), "ORDER BY with USING")
+                    .put(List.of("using", ">"), "ORDER BY with USING")
+                    .put(List.of("search", "depth"), "SEARCH")
+                    .put(List.of("search", "breadth"), "SEARCH")
+                    .put(List.of("select", "from"), "an empty select list")
+                    .put(List.of("#"), "the operator #")
+                    .put(List.of("|/"), "the operator |/")
+                    .put(List.of("||/"), "the operator ||/")
+                    // DuckDB parses the operator ~ as its Boolean function of this name.
+                    .put(List.of("regexp_matches", "("), "regexp_matches")
+                    .buildOrThrow();
+
     /** Keywords of DuckDB that are ordinary identifiers in PostgreSQL. */
     private static final ImmutableSet<String> DUCKDB_KEYWORDS = ImmutableSet.copyOf(
             Splitter.on(' ')
@@ -26,6 +63,10 @@ final class TokenRewriter {
 
     private final List<Token> tokens;
     private final List<String> output = new ArrayList<>();
+
+    /** For each open parenthesis, the text that closes it. */
+    private final Deque<String> closers = new ArrayDeque<>();
+
     private int index;
 
     private TokenRewriter(List<Token> tokens) {
@@ -50,27 +91,102 @@ final class TokenRewriter {
         if (matches(0, "extract", "(") && matches(3, "from")) {
             output.add("\"extract\"("
                     + SqlQuoting.quoteString(tokens.get(index + 2).value()) + ",");
+            closers.push(")");
             return 4;
         }
         if (matches(0, "collate") && !matches(-1, "as")) {
             return skipCollation(matches(1, "pg_catalog", ".") ? 3 : 1);
         }
-        if (matches(0, "for", "update") || matches(0, "for", "share") || (matches(0, "into") && !matches(-1, "as"))) {
-            throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "SELECT INTO and row locks are not supported");
+        checkSupported();
+        if (matches(0, "array", "(")) {
+            // DuckDB's own expansion of ARRAY(query) cannot be recognized in the tree.
+            output.add("\"array\"((");
+            closers.push("))");
+            return 2;
         }
-        if (matches(0, "regexp_matches", "(")) {
-            // DuckDB parses the operator ~ as its Boolean function of this name.
-            throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "regexp_matches is not supported; use ~");
+        int typeTokenCount = rewriteType();
+        if (typeTokenCount > 0) {
+            return typeTokenCount;
         }
-        if (matches(0, "real") && (matches(-1, "::") || (matches(-1, "as") && (matches(1, ")") || matches(1, "["))))) {
-            // DuckDB parses both real and float as FLOAT.
-            output.add("float4");
-        } else if (matches(0, "at") && !matches(1, "time", "zone")) {
-            output.add("\"at\"");
-        } else {
-            output.add(formatToken(tokens.get(index)));
-        }
+        output.add(rewriteToken());
         return 1;
+    }
+
+    private void checkSupported() {
+        if (matches(-1, "as") || matches(-1, ".")) {
+            return;
+        }
+        if (matches(0, "into")) {
+            throw createUnsupportedError("SELECT INTO");
+        }
+        UNSUPPORTED_SYNTAX.forEach((words, feature) -> {
+            if (matches(0, words.getFirst()) && matches(0, words.toArray(String[]::new))) {
+                throw createUnsupportedError(feature);
+            }
+        });
+    }
+
+    private String rewriteToken() {
+        if (matches(0, "(")) {
+            closers.push(")");
+        } else if (matches(0, ")") && !closers.isEmpty()) {
+            return closers.pop();
+        } else if (matches(0, "at") && !matches(1, "time", "zone")) {
+            return "\"at\"";
+        } else if (matches(-1, ")", "overlaps")) {
+            return "&&";
+        } else if ((matches(-1, "like") || matches(-1, "ilike"))
+                && (matches(0, "any", "(") || matches(0, "all", "("))) {
+            return SqlQuoting.quoteIdentifier(matches(0, "any") ? LIKE_ANY : LIKE_ALL);
+        }
+        return formatToken(tokens.get(index));
+    }
+
+    /** Rewrites a type name that DuckDB's parser would change, and returns how many tokens it consumed, if any. */
+    private int rewriteType() {
+        boolean isCastTarget =
+                matches(-1, "::") || (matches(-1, "as") && (matches(1, ")") || matches(1, "[") || hasModifier()));
+        if (matches(0, "real") && (isCastTarget || hasKind(1, Token.Kind.STRING))) {
+            output.add("float4");
+            return 1;
+        }
+        if ((matches(0, "char") || matches(0, "character")) && !matches(1, "varying") && isCastTarget) {
+            output.add(hasModifier() ? "bpchar" : "bpchar(1)");
+            return 1;
+        }
+        if ((matches(0, "timestamp") || matches(0, "timestamptz") || matches(0, "time")) && hasModifier()) {
+            boolean hasZone = matches(4, "with", "time", "zone");
+            output.add(SqlQuoting.quoteIdentifier(
+                    getValue(0) + (hasZone ? "tz" : "") + TypeNames.PRECISION_SEPARATOR + getValue(2)));
+            return hasZone || matches(4, "without", "time", "zone") ? 7 : 4;
+        }
+        if (matches(0, "interval")
+                && hasKind(1, Token.Kind.STRING)
+                && hasKind(2, Token.Kind.WORD)
+                && INTERVAL_UNITS.contains(getValue(2))) {
+            if (matches(3, "to") || !getValue(1).matches(matches(2, "second") ? "[+-]?[\\d.]+" : "[+-]?\\d+")) {
+                throw createUnsupportedError("an interval literal with fields, other than a whole number of one unit,");
+            }
+            output.add("interval " + SqlQuoting.quoteString(getValue(1) + " " + getValue(2)));
+            return 3;
+        }
+        return 0;
+    }
+
+    private boolean hasModifier() {
+        return matches(1, "(") && hasKind(2, Token.Kind.NUMBER) && matches(3, ")");
+    }
+
+    private boolean hasKind(int offset, Token.Kind kind) {
+        return index + offset < tokens.size() && tokens.get(index + offset).kind() == kind;
+    }
+
+    private String getValue(int offset) {
+        return tokens.get(index + offset).value();
+    }
+
+    private static ArimadbException createUnsupportedError(String feature) {
+        return new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, feature + " is not supported");
     }
 
     private int skipCollation(int nameOffset) {

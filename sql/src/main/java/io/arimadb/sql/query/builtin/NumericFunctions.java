@@ -1,0 +1,135 @@
+package io.arimadb.sql.query.builtin;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Functions of numbers, chiefly of a {@code numeric} that is held in a double. */
+final class NumericFunctions {
+    /** The digits that survive a round trip through a double. */
+    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+    /** Beyond this magnitude, rounding to {@link #DOUBLE_DIGITS} would change the fraction too much. */
+    private static final double MAX_ROUNDED_MAGNITUDE = 1e12;
+
+    private static final int MAX_SCALE = 400;
+
+    /** DuckDB allocates a string or list in one piece, before it checks the memory limit. */
+    private static final int MAX_VALUE_SIZE = 1_000_000;
+
+    private NumericFunctions() {}
+
+    /** Returns the decimal that {@code value} stands for, without binary error: 0.29 * 100 gives 29, not 28.999... */
+    static BigDecimal toDecimal(double value) {
+        if (!Double.isFinite(value)) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "%s is not supported as a decimal number".formatted(value));
+        }
+        return Math.abs(value) < MAX_ROUNDED_MAGNITUDE
+                ? BigDecimal.valueOf(value).round(DOUBLE_DIGITS)
+                : BigDecimal.valueOf(value);
+    }
+
+    /** Casts a floating-point value to numeric, which keeps {@code digitCount} significant digits. */
+    public static double roundDigits(double value, int digitCount) {
+        return Double.isFinite(value)
+                ? new BigDecimal(value, new MathContext(digitCount, RoundingMode.HALF_EVEN)).doubleValue()
+                : value;
+    }
+
+    /** Rounds to {@code scale} decimals; {@code mode} names a {@link RoundingMode}. */
+    public static double roundNumeric(double value, int scale, String mode) {
+        return Double.isFinite(value) ? roundDecimal(value, scale, mode).doubleValue() : value;
+    }
+
+    /** Is {@link #roundNumeric} with a result that casts exactly to a DECIMAL. */
+    public static String formatRounded(double value, int scale, String mode) {
+        return roundDecimal(value, scale, mode).toPlainString();
+    }
+
+    private static BigDecimal roundDecimal(double value, int scale, String mode) {
+        return toDecimal(value).setScale(Math.clamp(scale, -MAX_SCALE, MAX_SCALE), RoundingMode.valueOf(mode));
+    }
+
+    public static double roundHalfEven(double value) {
+        return Math.rint(value);
+    }
+
+    public static double computeRemainder(double dividend, double divisor) {
+        checkDivisor(divisor);
+        return toDecimal(dividend).remainder(toDecimal(divisor)).doubleValue();
+    }
+
+    public static double computeQuotient(double dividend, double divisor) {
+        checkDivisor(divisor);
+        return toDecimal(dividend).divideToIntegralValue(toDecimal(divisor)).doubleValue();
+    }
+
+    public static double computePower(double base, double exponent) {
+        double power = base == 1 ? 1 : Math.pow(base, exponent);
+        if (!Double.isFinite(power) && Double.isFinite(base) && Double.isFinite(exponent)) {
+            throw new ArimadbException(
+                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "%s raised to the power %s is undefined or out of range".formatted(base, exponent));
+        }
+        return power;
+    }
+
+    public static int findBucket(double value, double low, double high, int bucketCount) {
+        if (bucketCount <= 0 || low == high || Double.isNaN(value) || !Double.isFinite(high - low)) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "width_bucket needs a positive count, distinct finite bounds and an operand that is not NaN");
+        }
+        return (int) Math.clamp(Math.floor(bucketCount * (value - low) / (high - low)) + 1, 0, bucketCount + 1.0);
+    }
+
+    public static long checkSize(long size) {
+        SqlLimits.checkLimit("the requested length", size, MAX_VALUE_SIZE);
+        return size;
+    }
+
+    public static long checkStep(long step) {
+        if (step == 0) {
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+        }
+        return step;
+    }
+
+    public static List<Long> generateIntegers(long start, long stop, long step) {
+        return generateSeries(start, stop, Long.signum(step), value -> Math.addExact(value, step));
+    }
+
+    public static List<Double> generateDecimals(double start, double stop, double step) {
+        BigDecimal decimalStep = toDecimal(step);
+        return Lists.transform(
+                generateSeries(toDecimal(start), toDecimal(stop), decimalStep.signum(), decimalStep::add),
+                BigDecimal::doubleValue);
+    }
+
+    static <T extends Comparable<? super T>> List<T> generateSeries(
+            T start, T stop, int direction, UnaryOperator<T> successor) {
+        checkStep(direction);
+        Blocking.checkInterrupted();
+        List<T> values = new ArrayList<>();
+        for (T value = start; Integer.signum(value.compareTo(stop)) != direction; value = successor.apply(value)) {
+            values.add(value);
+            checkSize(values.size());
+        }
+        return values;
+    }
+
+    static void checkDivisor(double divisor) {
+        if (divisor == 0) {
+            throw new ArimadbException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
+        }
+    }
+}

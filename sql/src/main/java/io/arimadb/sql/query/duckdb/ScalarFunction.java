@@ -1,0 +1,19 @@
+package io.arimadb.sql.query.duckdb;
+
+import io.arimadb.sql.type.PgType;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function in Java that DuckDB calls for each row. Its result is NULL if an argument is, and otherwise depends only on
+ * the arguments and the session's time zone.
+ */
+public record ScalarFunction(String name, List<PgType> parameterTypes, PgType resultType, Body body) {
+    /** Takes and returns values of the Java classes that {@link PgType} specifies. */
+    @FunctionalInterface
+    public interface Body {
+        @Nullable
+        Object apply(Object[] arguments, ZoneId timeZone);
+    }
+}

@@ -1,0 +1,70 @@
+package io.arimadb.sql.query.translate;
+
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A resolved call: a template in the notation of functions.txt, its converted arguments, and the type of its result. */
+record Call(String template, List<Expr> arguments, int parameterCount, SqlType type) {
+    private static final Pattern ARGUMENT = Pattern.compile("\\{(\\d|\\*)}");
+    private static final Pattern AGGREGATE = Pattern.compile("<<(\\w+)\\((.*?)\\)>>");
+    private static final Pattern ELEMENT = Pattern.compile(AGGREGATE + "|" + ARGUMENT);
+
+    /**
+     * The clauses of an aggregate or window call, each empty or DuckDB SQL.
+     *
+     * @param suffix FILTER and OVER
+     */
+    record Clauses(String distinct, String orderBy, String suffix) {
+        static final Clauses NONE = new Clauses("", "", "");
+    }
+
+    Call(String template, List<Expr> arguments, SqlType type) {
+        this(template, arguments, arguments.size(), type);
+    }
+
+    static Call resolveCall(String name, List<Expr> arguments) {
+        Signature signature = BuiltInFunctions.resolveCall(name, arguments);
+        return Decimals.findExactCall(signature, arguments)
+                .orElseGet(() -> new Call(
+                        signature.template(),
+                        signature.castArguments(arguments),
+                        signature.parameters().size(),
+                        signature.getResultType(arguments)));
+    }
+
+    static Expr callFunction(String name, Expr... arguments) {
+        return resolveCall(name, List.of(arguments)).toExpr(Clauses.NONE);
+    }
+
+    Expr toExpr(Clauses clauses) {
+        return Expr.createTyped(formatSql(clauses), type);
+    }
+
+    String formatSql(Clauses clauses) {
+        long aggregateCount = AGGREGATE.matcher(template).results().count();
+        Errors.checkSyntax(
+                aggregateCount > 0 || clauses.equals(Clauses.NONE),
+                "DISTINCT, ORDER BY, FILTER and OVER need an aggregate or window function");
+        if (!clauses.distinct().isEmpty() && type.pgType() == PgType.INTERVAL && aggregateCount > 1) {
+            throw Errors.createUnsupportedError("DISTINCT in a sum or average of intervals");
+        }
+        return formatTemplate(template, clauses);
+    }
+
+    private String formatTemplate(String text, Clauses clauses) {
+        return ELEMENT.matcher(text)
+                .replaceAll(element -> Matcher.quoteReplacement(
+                        switch (element.group(3)) {
+                            case null ->
+                                element.group(1) + "(" + clauses.distinct() + formatTemplate(element.group(2), clauses)
+                                        + clauses.orderBy() + ")" + clauses.suffix();
+                            case "*" -> Expr.joinSql(arguments.subList(parameterCount - 1, arguments.size()), ", ");
+                            default ->
+                                arguments
+                                        .get(Integer.parseInt(element.group(3)))
+                                        .sql();
+                        }));
+    }
+}

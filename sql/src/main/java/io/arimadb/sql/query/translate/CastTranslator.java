@@ -1,0 +1,170 @@
+package io.arimadb.sql.query.translate;
+
+import com.google.common.collect.Iterables;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.builtin.JavaFunctions;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.TypeNames;
+import io.arimadb.sql.type.DateTimes;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Translates conversions between types. */
+final class CastTranslator {
+    private static final SqlType TEXT = SqlType.of(PgType.TEXT);
+    private static final int FLOAT_DIGIT_COUNT = 6;
+    private static final int DOUBLE_DIGIT_COUNT = 15;
+
+    private CastTranslator() {}
+
+    /** Translates a written cast, whose type may have modifiers. */
+    static Expr translateCast(Expr operand, Node typeExpression) {
+        PgType type = TypeNames.findType(typeExpression)
+                .filter(found -> found != PgType.JSON)
+                .orElseThrow(() ->
+                        Errors.createUnsupportedError("type \"%s\"".formatted(TypeNames.getName(typeExpression))));
+        if (type.getElementType() == null) {
+            return castWithModifiers(operand, type, TypeNames.getModifiers(typeExpression));
+        }
+        List<Integer> modifiers =
+                TypeNames.getModifiers(typeExpression.getNodes("children").getFirst());
+        Expr array = castValue(operand, SqlType.of(type));
+        return modifiers.isEmpty()
+                ? array
+                : mapElements(array, element -> castWithModifiers(element, element.getPgType(), modifiers));
+    }
+
+    static Expr castWithModifiers(Expr operand, PgType type, List<Integer> modifiers) {
+        if (type == PgType.NUMERIC) {
+            return modifiers.isEmpty()
+                    ? castToNumeric(operand)
+                    : castToDecimal(operand, modifiers.getFirst(), Iterables.get(modifiers, 1, 0));
+        }
+        Expr value = castValue(operand, SqlType.of(type));
+        if (modifiers.isEmpty()) {
+            return value;
+        }
+        String rounded = "java_round_micros(epoch_us(%1$s), " + DateTimes.POSTGRES_EPOCH_MICROS + ", %2$d)";
+        String template = switch (type) {
+            case VARCHAR -> "left(%1$s, %2$d)";
+            case BPCHAR -> "rpad(%1$s, java_check_size(%2$d)::INTEGER, ' ')";
+            case TIMESTAMP -> "make_timestamp(" + rounded + ")";
+            case TIMESTAMPTZ -> "make_timestamptz(" + rounded + ")";
+            case TIME -> "(TIME '00:00' + to_microseconds(java_round_micros(epoch_us(%1$s), 0, %2$d)))";
+            default -> throw Errors.createUnsupportedError("a modifier of type " + type.getSqlName());
+        };
+        return Expr.of(template.formatted(value.sql(), modifiers.getFirst()), value.type());
+    }
+
+    /** Converts to numeric, exactly if the value is exact. */
+    static Expr castToNumeric(Expr value) {
+        if (value.literal() != null) {
+            return castValue(value, Literals.getNumericType(value.literal()));
+        }
+        return value.type().isDecimal()
+                ? value
+                : castValue(value, value.type().isInteger() ? SqlType.ofDecimal(0) : SqlType.of(PgType.NUMERIC));
+    }
+
+    private static Expr castToDecimal(Expr operand, int precision, int scale) {
+        if (precision < 1 || precision > SqlType.MAX_PRECISION || scale < 0 || scale > precision) {
+            throw Errors.createUnsupportedError("numeric(%d, %d)".formatted(precision, scale));
+        }
+        SqlType type = SqlType.ofDecimal(scale);
+        Expr exact = castValue(operand.type().isString() ? operand : castToNumeric(operand), type);
+        return Expr.createTyped("%s::DECIMAL(%d, %d)".formatted(exact.sql(), precision, scale), type);
+    }
+
+    static Expr castValue(Expr value, SqlType target) {
+        SqlType source = value.type();
+        if (value.resolver() != null) {
+            return value.resolver().apply(target);
+        }
+        if (source.equals(target)) {
+            return value;
+        }
+        if (source.isArray() && target.isArray()) {
+            return mapElements(value, element -> castValue(element, target.getElementType()));
+        }
+        if (target.isString()) {
+            boolean isTrimmed = source.pgType() == PgType.BPCHAR;
+            return Expr.of(
+                    source.pgType() == PgType.BOOL
+                            ? value.sql() + "::VARCHAR"
+                            : isTrimmed
+                                    ? "rtrim(" + value.sql() + ", ' ')"
+                                    : formatValue(value).sql(),
+                    target);
+        }
+        if (source.isString()) {
+            return parseValue(value, target);
+        }
+        String template = source.isNumber() && target.isNumber()
+                ? getNumberTemplate(source, target)
+                : getOtherTemplate(source, target);
+        return Expr.createTyped(template.formatted(value.sql()), target);
+    }
+
+    /** Returns the text that a client would see. Unlike a cast, this gives {@code t} for true. */
+    static Expr formatValue(Expr value) {
+        SqlType type = value.type();
+        if (value.isUntyped() || type.isString()) {
+            return Expr.of(value.isUntyped() ? castValue(value, TEXT).sql() : value.sql(), TEXT);
+        }
+        if (type.pgType() == PgType.RECORD) {
+            throw Errors.createUnsupportedError("a record as text");
+        }
+        if (type.isInteger() || type.isDecimal()) {
+            return Expr.createTyped(value.sql(), TEXT);
+        }
+        Expr operand = type.isArray() ? mapElements(value, CastTranslator::formatValue) : value;
+        return Expr.of(JavaFunctions.getFormatterName(operand.getPgType()) + "(" + operand.sql() + ")", TEXT);
+    }
+
+    static Expr mapElements(Expr array, UnaryOperator<Expr> mapper) {
+        Expr element = mapper.apply(Expr.of("element", array.type().getElementType()));
+        return Expr.of(
+                element.sql().equals("element")
+                        ? array.sql()
+                        : "list_transform(%s, lambda element: %s)".formatted(array.sql(), element.sql()),
+                element.type().getArrayType());
+    }
+
+    private static Expr parseValue(Expr text, SqlType target) {
+        if (target.isDecimal()) {
+            return Expr.createTyped(text.sql(), target);
+        }
+        PgType parsedType = target.isArray() ? PgType.TEXT_ARRAY : target.pgType();
+        return castValue(
+                Expr.of(JavaFunctions.getParserName(parsedType) + "(" + text.sql() + ")", SqlType.of(parsedType)),
+                target);
+    }
+
+    /** DuckDB rounds a float's ties to even and a DECIMAL's away from zero, as PostgreSQL does. */
+    private static String getNumberTemplate(SqlType source, SqlType target) {
+        String operand = source.isFloat() && target.pgType() == PgType.NUMERIC
+                ? "java_round_digits(%s, " + (source.pgType() == PgType.FLOAT4 ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT)
+                        + ")"
+                : "%s";
+        boolean isInexactNumeric = !source.isDecimal() && (source.pgType() == PgType.NUMERIC || !operand.equals("%s"));
+        if (isInexactNumeric && target.isDecimal()) {
+            return "java_format_rounded(" + operand + ", " + target.scale() + ", 'HALF_UP')";
+        }
+        return isInexactNumeric && target.isInteger() ? "java_round_numeric(%s, 0, 'HALF_UP')" : operand;
+    }
+
+    private static String getOtherTemplate(SqlType source, SqlType target) {
+        return switch (source.pgType().getCatalogName() + " " + target.pgType().getCatalogName()) {
+            case "int4 bool", "bool int4", "date timestamp", "timestamp date", "timestamp time" -> "%s";
+            case "date timestamptz", "timestamp timestamptz" -> "java_to_instant(%s::TIMESTAMP)";
+            case "timestamptz date", "timestamptz timestamp", "timestamptz time" -> "java_to_local(%s)";
+            case "time interval" -> "to_microseconds(epoch_us(%s))";
+            case "interval time" -> "TIME '00:00' + %s";
+            default ->
+                throw new ArimadbException(
+                        ErrorCode.DATATYPE_MISMATCH, "cannot cast type %s to %s".formatted(source, target));
+        };
+    }
+}

@@ -1,0 +1,116 @@
+package io.arimadb.sql.query.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableList;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.type.PgType;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** PostgreSQL's rules for converting values without a written cast. */
+final class Coercions {
+    /** In each list, a type converts implicitly to all later ones. */
+    private static final ImmutableList<ImmutableList<PgType>> WIDENING_ORDERS = ImmutableList.of(
+            ImmutableList.of(PgType.INT2, PgType.INT4, PgType.INT8, PgType.NUMERIC, PgType.FLOAT4, PgType.FLOAT8),
+            ImmutableList.of(PgType.INT2, PgType.INT4, PgType.INT8, PgType.OID),
+            ImmutableList.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ),
+            ImmutableList.of(PgType.TIME, PgType.INTERVAL),
+            ImmutableList.of(PgType.CHAR, PgType.BPCHAR, PgType.NAME, PgType.VARCHAR, PgType.TEXT));
+
+    private Coercions() {}
+
+    static boolean isImplicit(PgType source, PgType target) {
+        PgType sourceElement = source.getElementType();
+        PgType targetElement = target.getElementType();
+        if (sourceElement != null && targetElement != null) {
+            return isImplicit(sourceElement, targetElement);
+        }
+        return source == target
+                || source == PgType.UNKNOWN
+                || WIDENING_ORDERS.stream()
+                        .anyMatch(order -> order.contains(source) && order.indexOf(source) < order.indexOf(target));
+    }
+
+    /** Returns the type to which all {@code values} convert, as the branches of a CASE do. */
+    static Optional<SqlType> findCommonType(List<Expr> values) {
+        List<SqlType> types = values.stream()
+                .filter(value -> !value.isUntyped())
+                .map(Expr::type)
+                .distinct()
+                .toList();
+        if (types.isEmpty()) {
+            return Optional.of(SqlType.of(PgType.TEXT));
+        }
+        // The scale of an untyped value is unknown, so it makes a numeric inexact.
+        boolean hasUnknownScale = values.stream().anyMatch(value -> value.isUntyped() && !value.equals(Expr.NULL));
+        return types.stream()
+                .filter(target -> types.stream().allMatch(source -> isImplicit(source.pgType(), target.pgType())))
+                .max(Comparator.comparingInt(SqlType::scale))
+                .map(widest -> hasUnknownScale
+                                || types.stream()
+                                        .anyMatch(type -> type.pgType() == widest.pgType()
+                                                && type.scale() < 0
+                                                && !type.equals(widest))
+                        ? SqlType.of(widest.pgType())
+                        : widest);
+    }
+
+    /** {@code construct} names the user of the values in an error. */
+    static SqlType getCommonType(List<Expr> values, String construct) {
+        return findCommonType(values)
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.DATATYPE_MISMATCH,
+                        "%s types %s cannot be matched"
+                                .formatted(
+                                        construct,
+                                        values.stream()
+                                                .filter(value -> !value.isUntyped())
+                                                .map(value -> value.type().toString())
+                                                .distinct()
+                                                .collect(joining(" and ")))));
+    }
+
+    static List<Expr> unifyValues(List<Expr> values, String construct) {
+        return castAll(values, getCommonType(values, construct));
+    }
+
+    static List<Expr> castAll(List<Expr> values, SqlType type) {
+        return values.stream()
+                .map(value -> CastTranslator.castValue(value, type))
+                .toList();
+    }
+
+    /** Converts the operand of {@code construct}, which must have an implicit conversion to {@code type}. */
+    static Expr coerceValue(Expr value, PgType type, String construct) {
+        if (!isImplicit(value.getPgType(), type)) {
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "argument of %s must be type %s, not type %s"
+                            .formatted(construct, type.getSqlName(), value.type()));
+        }
+        return CastTranslator.castValue(value, SqlType.of(type));
+    }
+
+    /** Returns the type in which {@code operator} compares its operands. */
+    static SqlType getComparisonType(Expr left, String operator, Expr right) {
+        List<Expr> operands = List.of(left, right);
+        SqlType common = findCommonType(operands).orElseThrow(() -> Errors.createOperatorError(operator, operands));
+        boolean isMixed = !left.isUntyped() && !right.isUntyped() && left.getPgType() != right.getPgType();
+        return switch (common.pgType()) {
+            case FLOAT4 -> isMixed ? SqlType.of(PgType.FLOAT8) : common;
+            case OID -> SqlType.of(isMixed ? PgType.INT8 : PgType.OID);
+            default -> common;
+        };
+    }
+
+    /** Converts a value to be compared as {@code type}. Trailing spaces of a {@code character} do not count. */
+    static Expr castForComparison(Expr value, SqlType type) {
+        Expr converted = CastTranslator.castValue(value, type);
+        return type.pgType() == PgType.BPCHAR
+                ? CastTranslator.castValue(converted, SqlType.of(PgType.TEXT))
+                : converted;
+    }
+}

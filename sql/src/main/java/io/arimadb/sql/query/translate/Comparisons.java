@@ -1,0 +1,115 @@
+package io.arimadb.sql.query.translate;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** Translates comparisons of values and of row constructors. */
+final class Comparisons {
+    private Comparisons() {}
+
+    static Expr compareValues(Expr left, String operator, Expr right) {
+        if (!left.fields().isEmpty() && !right.fields().isEmpty()) {
+            Errors.checkSyntax(
+                    left.fields().size() == right.fields().size(), "unequal number of entries in row expressions");
+            return compareRows(left.fields(), operator, right.fields());
+        }
+        SqlType type = Coercions.getComparisonType(left, operator, right);
+        return Expr.createPredicate(Coercions.castForComparison(left, type).sql() + " " + operator + " "
+                + Coercions.castForComparison(right, type).sql());
+    }
+
+    /** DuckDB treats a NULL field as a value, whereas SQL applies three-valued logic to each pair. */
+    private static Expr compareRows(List<Expr> left, String operator, List<Expr> right) {
+        if (operator.equals("<>") || !operator.matches("[<>]=?")) {
+            return combineConditions(
+                    Streams.zip(
+                                    left.stream(),
+                                    right.stream(),
+                                    (first, second) -> compareValues(first, operator, second))
+                            .toList(),
+                    operator.equals("=") || operator.contains("NOT") ? "AND" : "OR");
+        }
+        Expr result = compareValues(left.getLast(), operator, right.getLast());
+        for (int index = left.size() - 2; index >= 0; index--) {
+            result = Expr.createPredicate("CASE %s WHEN true THEN %s WHEN false THEN %s END"
+                    .formatted(
+                            compareValues(left.get(index), "=", right.get(index))
+                                    .sql(),
+                            result.sql(),
+                            compareValues(left.get(index), operator, right.get(index))
+                                    .sql()));
+        }
+        return result;
+    }
+
+    static Expr combineConditions(List<Expr> conditions, String connective) {
+        return Expr.createPredicate(Expr.joinSql(conditions, " " + connective + " "));
+    }
+
+    /** A row is NULL if all its fields are, and NOT NULL if none is. */
+    static Expr testNull(Expr value, String test) {
+        return Expr.createPredicate(
+                Expr.joinSql(value.fields().isEmpty() ? List.of(value) : value.fields(), " " + test + " AND ") + " "
+                        + test);
+    }
+
+    /** Several constants are converted to one type with the operand. Any other list is a disjunction of equalities. */
+    static Expr translateInList(Expr operand, List<Expr> candidates, boolean isConstant) {
+        Optional<SqlType> common = Coercions.findCommonType(Lists.asList(operand, candidates.toArray(Expr[]::new)));
+        if (!isConstant
+                || candidates.size() == 1
+                || common.isEmpty()
+                || !operand.fields().isEmpty()) {
+            return combineConditions(
+                    Lists.transform(candidates, candidate -> compareValues(operand, "=", candidate)), "OR");
+        }
+        return Expr.createPredicate("%s IN (%s)"
+                .formatted(
+                        Coercions.castForComparison(operand, common.get()).sql(),
+                        Expr.joinSql(
+                                Lists.transform(
+                                        candidates, candidate -> Coercions.castForComparison(candidate, common.get())),
+                                ", ")));
+    }
+
+    /** Two periods overlap if they start together, or if the later one starts before the other ends. */
+    static Expr translateOverlaps(Expr first, Expr second) {
+        Errors.checkSyntax(
+                first.fields().size() == 2 && second.fields().size() == 2,
+                "each operand of OVERLAPS needs a start and an end");
+        List<Expr> bounds = new ArrayList<>();
+        for (Expr period : List.of(first, second)) {
+            Expr start = period.fields().getFirst();
+            Expr end = period.fields().getLast();
+            bounds.addAll(
+                    List.of(start, end.getPgType() == PgType.INTERVAL ? Call.callFunction("+", start, end) : end));
+        }
+        // An unknown bound may lie on either side of the known one, which counts as the start.
+        return new Call(
+                        """
+                CASE WHEN least({0}, {1}) > least({2}, {3}) THEN least({0}, {1}) < greatest({2}, {3}) OR %1$s
+                WHEN least({0}, {1}) < least({2}, {3}) THEN least({2}, {3}) < greatest({0}, {1}) OR %1$s
+                ELSE NOT (%1$s) END""".formatted("({0} IS NULL OR {1} IS NULL OR {2} IS NULL OR {3} IS NULL) AND NULL"),
+                        Coercions.unifyValues(bounds, "OVERLAPS"),
+                        SqlType.of(PgType.BOOL))
+                .toExpr(Call.Clauses.NONE);
+    }
+
+    /** Applies {@code body}, which repeats its argument, so that a volatile operand is still evaluated once per row. */
+    static Expr evaluateOnce(Node operandNode, Expr operand, UnaryOperator<Expr> body) {
+        if (!operandNode.containsMatch(BuiltInFunctions::isVolatile)
+                || !operand.fields().isEmpty()) {
+            return body.apply(operand);
+        }
+        Expr result = body.apply(Expr.of("operand", operand.type()));
+        return Expr.createTyped(
+                "list_extract(list_transform([%s], lambda operand: %s), 1)".formatted(operand.sql(), result.sql()),
+                result.type());
+    }
+}

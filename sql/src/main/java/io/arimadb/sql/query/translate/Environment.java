@@ -1,0 +1,21 @@
+package io.arimadb.sql.query.translate;
+
+import com.google.common.collect.ImmutableMap;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** What the translation of a statement needs to know beyond its syntax tree. */
+public interface Environment {
+    /** Returns the columns of a source, by name and in order. */
+    ImmutableMap<String, SqlType> getSourceColumns(String sourceName);
+
+    /** Returns the columns that DuckDB gives {@code sql}, a query of catalog views and macros. */
+    List<ResultColumn> describeQuery(String sql);
+
+    /** Returns UNKNOWN if the parameter's type has been neither declared nor inferred. */
+    PgType getParameterType(int number);
+
+    /** Sets the type of a parameter, unless it has one. */
+    void inferParameterType(int number, PgType type);
+}

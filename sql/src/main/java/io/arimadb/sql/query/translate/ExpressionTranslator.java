@@ -1,0 +1,210 @@
+package io.arimadb.sql.query.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.TypeNames;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Gives each expression PostgreSQL's type, and DuckDB SQL that computes PostgreSQL's value. */
+final class ExpressionTranslator {
+    private ExpressionTranslator() {}
+
+    static Expr translateExpression(Node node, Scope scope) {
+        return switch (node.getText("class")) {
+            case "CONSTANT" -> Literals.translateLiteral(node.getNode("literal"));
+            case "PARAMETER" -> Literals.translateParameter(node, scope.environment());
+            case "COLUMN_REF" -> translateReference(node, scope);
+            case "CAST" -> translateCast(node, scope);
+            case "FUNCTION", "WINDOW" -> CallTranslator.translateCall(node, scope);
+            case "SUBQUERY" -> SubqueryTranslator.translateSubquery(node, scope);
+            case "COMPARISON" ->
+                Comparisons.compareValues(
+                        translateExpression(node.getNode("left"), scope),
+                        node.getComparisonOperator(),
+                        translateExpression(node.getNode("right"), scope));
+            case "BETWEEN" -> translateBetween(node, scope);
+            case "CONJUNCTION" -> {
+                String connective = node.hasType("CONJUNCTION_AND") ? "AND" : "OR";
+                yield Expr.createPredicate(node.getNodes("children").stream()
+                        .map(child -> translateCondition(child, connective, scope))
+                        .collect(joining(" " + connective + " ")));
+            }
+            case "CASE" -> translateCase(node, scope);
+            case "OPERATOR" -> translateOperator(node, scope);
+            case "STAR" -> throw Errors.createUnsupportedError("a whole row as a value");
+            case "LAMBDA" -> throw Errors.createUnsupportedError("the operator ->");
+            default -> throw Errors.createUnsupportedError("this kind of expression");
+        };
+    }
+
+    static List<Expr> translateAll(List<Node> nodes, Scope scope) {
+        return nodes.stream().map(node -> translateExpression(node, scope)).toList();
+    }
+
+    /** Returns the SQL of a Boolean operand of {@code construct}. */
+    static String translateCondition(Node condition, String construct, Scope scope) {
+        return Coercions.coerceValue(translateExpression(condition, scope), PgType.BOOL, construct)
+                .sql();
+    }
+
+    /** Returns the SQL of a count or index for {@code construct}, which rounds any number. */
+    static String castToRowCount(Expr value, String construct) {
+        return (value.type().isNumber()
+                        ? CastTranslator.castValue(value, SqlType.of(PgType.INT8))
+                        : Coercions.coerceValue(value, PgType.INT8, construct))
+                .sql();
+    }
+
+    private static Expr translateReference(Node reference, Scope scope) {
+        List<String> names = reference.getTexts("column_names");
+        return BuiltInFunctions.isKeywordFunction(reference) && !scope.names().hasColumn(names.getFirst())
+                ? CallTranslator.translateKeyword(names.getFirst(), scope)
+                : scope.resolveColumn(names);
+    }
+
+    private static Expr translateCast(Node cast, Scope scope) {
+        Expr operand = translateExpression(cast.getNode("child"), scope);
+        String macroName = "cast_" + TypeNames.getName(cast.getNode("type_expr"));
+        return PgCatalog.hasFunction(macroName)
+                ? CallTranslator.callCatalogMacro(macroName, List.of(operand), scope)
+                : CastTranslator.translateCast(operand, cast.getNode("type_expr"));
+    }
+
+    /** Each bound is compared in its own type. */
+    private static Expr translateBetween(Node between, Scope scope) {
+        Expr value = translateExpression(between.getNode("input"), scope);
+        return Comparisons.combineConditions(
+                List.of(
+                        Comparisons.compareValues(value, ">=", translateExpression(between.getNode("lower"), scope)),
+                        Comparisons.compareValues(value, "<=", translateExpression(between.getNode("upper"), scope))),
+                "AND");
+    }
+
+    private static Expr translateCase(Node node, Scope scope) {
+        List<Node> conditions = Lists.transform(node.getNodes("case_checks"), check -> check.getNode("when_expr"));
+        // The parser copies the operand of a simple CASE into each condition, with its position in the text.
+        Optional<Node> operand = conditions
+                .getFirst()
+                .findNode("left")
+                .filter(first -> conditions.stream()
+                        .allMatch(condition -> condition.hasType("COMPARE_EQUAL")
+                                && condition.getNode("left").toString().equals(first.toString())));
+        if (operand.isEmpty()) {
+            return translateBranches(
+                    node,
+                    Lists.transform(conditions, condition -> translateCondition(condition, "CASE", scope)),
+                    scope);
+        }
+        return Comparisons.evaluateOnce(
+                operand.get(),
+                translateExpression(operand.get(), scope),
+                value -> translateBranches(
+                        node,
+                        Lists.transform(
+                                conditions,
+                                condition -> Comparisons.compareValues(
+                                                value, "=", translateExpression(condition.getNode("right"), scope))
+                                        .sql()),
+                        scope));
+    }
+
+    private static Expr translateBranches(Node node, List<String> conditions, Scope scope) {
+        List<Node> branches =
+                new ArrayList<>(Lists.transform(node.getNodes("case_checks"), check -> check.getNode("then_expr")));
+        branches.add(node.getNode("else_expr"));
+        List<Expr> results = Coercions.unifyValues(translateAll(branches, scope), "CASE");
+        return Expr.of(
+                Streams.zip(
+                                conditions.stream(),
+                                results.stream(),
+                                (condition, result) -> "WHEN " + condition + " THEN " + result.sql())
+                        .collect(joining(
+                                " ", "(CASE ", " ELSE " + results.getLast().sql() + " END)")),
+                results.getLast().type());
+    }
+
+    private static Expr translateOperator(Node node, Scope scope) {
+        List<Node> children = node.getNodes("children");
+        return switch (node.getText("type")) {
+            case "OPERATOR_NOT" -> Expr.createPredicate("NOT " + translateCondition(children.getFirst(), "NOT", scope));
+            case "OPERATOR_IS_NULL" -> Comparisons.testNull(translateExpression(children.getFirst(), scope), "IS NULL");
+            case "OPERATOR_IS_NOT_NULL" ->
+                Comparisons.testNull(translateExpression(children.getFirst(), scope), "IS NOT NULL");
+            case "COMPARE_IN" -> {
+                List<Node> candidates = children.subList(1, children.size());
+                boolean isConstant = candidates.stream()
+                        .noneMatch(candidate -> candidate.containsMatch(part -> part.hasClass("COLUMN_REF")));
+                yield Comparisons.evaluateOnce(
+                        children.getFirst(),
+                        translateExpression(children.getFirst(), scope),
+                        value -> Comparisons.translateInList(value, translateAll(candidates, scope), isConstant));
+            }
+            case "OPERATOR_COALESCE" -> {
+                List<Expr> values = Coercions.unifyValues(translateAll(children, scope), "COALESCE");
+                yield Expr.of(
+                        "coalesce(" + Expr.joinSql(values, ", ") + ")",
+                        values.getFirst().type());
+            }
+            case "GROUPING_FUNCTION" ->
+                Expr.createTyped(
+                        "grouping(" + Expr.joinSql(translateAll(children, scope), ", ") + ")", SqlType.of(PgType.INT4));
+            case "ARRAY_CONSTRUCTOR" -> createArray(translateAll(children, scope));
+            case "ARRAY_EXTRACT", "ARRAY_SLICE" -> translateSubscript(children, scope);
+            case "STRUCT_EXTRACT" -> translateField(translateAll(children, scope));
+            default -> throw Errors.createUnsupportedError("this operator");
+        };
+    }
+
+    private static Expr createArray(List<Expr> values) {
+        if (values.isEmpty()) {
+            return Literals.createString("{}");
+        }
+        List<Expr> elements = Coercions.unifyValues(values, "ARRAY");
+        return Expr.of(
+                "list_value(" + Expr.joinSql(elements, ", ") + ")",
+                elements.getFirst().type().getArrayType());
+    }
+
+    /** In DuckDB a negative subscript counts from the end. The parser gives an omitted bound as an empty list. */
+    private static Expr translateSubscript(List<Node> operands, Scope scope) {
+        Expr array = translateExpression(operands.getFirst(), scope);
+        if (!array.type().isArray()) {
+            throw new ArimadbException(ErrorCode.DATATYPE_MISMATCH, "cannot subscript type " + array.type());
+        }
+        Errors.checkSyntax(operands.size() <= 3, "an array slice has two bounds");
+        List<String> bounds = new ArrayList<>();
+        for (Node bound : operands.subList(1, operands.size())) {
+            bounds.add(
+                    bound.isCallOf("list_value")
+                            ? bounds.isEmpty() ? "1" : "-1"
+                            : "CASE WHEN %1$s < 0 THEN 0 ELSE %1$s END"
+                                    .formatted(castToRowCount(translateExpression(bound, scope), "a subscript")));
+        }
+        return Expr.of(
+                "%s(%s, %s)"
+                        .formatted(
+                                bounds.size() == 1 ? "list_extract" : "list_slice",
+                                array.sql(),
+                                String.join(", ", bounds)),
+                bounds.size() == 1 ? array.type().getElementType() : array.type());
+    }
+
+    /** The only records with named fields are those of {@code _pg_expandarray}, which drivers apply to integer arrays. */
+    private static Expr translateField(List<Expr> operands) {
+        if (operands.getFirst().getPgType() != PgType.RECORD) {
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "type %s has no fields".formatted(operands.getFirst().type()));
+        }
+        return Expr.createTyped("struct_extract(" + Expr.joinSql(operands, ", ") + ")", SqlType.of(PgType.INT4));
+    }
+}

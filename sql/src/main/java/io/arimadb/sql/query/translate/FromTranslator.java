@@ -1,0 +1,219 @@
+package io.arimadb.sql.query.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.token.SqlQuoting;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+
+/**
+ * Translates one FROM clause, whose tables the analyzer has resolved. Each item gets a generated alias and unique column
+ * names, so DuckDB's own rules for resolving names never apply.
+ */
+final class FromTranslator {
+    private final Scope scope;
+    private int relationCount;
+
+    /** A FROM item's SQL and the names that it provides. */
+    record Item(String sql, Namespace names) {}
+
+    FromTranslator(Scope scope) {
+        this.scope = scope;
+    }
+
+    /** {@code lateralNames} are those of the preceding items. */
+    Item translateItem(Node table, Namespace lateralNames) {
+        Scope lateral = scope.withNames(lateralNames);
+        return switch (table.getText("type")) {
+            case "JOIN" -> translateJoin(table, lateralNames);
+            case "SUBQUERY" ->
+                bindSubquery(
+                        table,
+                        QueryTranslator.translateQuery(table.getNode("subquery").getNode("node"), lateral));
+            case "EXPRESSION_LIST" -> bindSubquery(table, translateValues(table));
+            case "BASE_TABLE" -> {
+                String name = SqlQuoting.quoteIdentifier(table.getText("table_name"));
+                Query common = scope.commonTables().get(table.getText("table_name"));
+                yield bindRelation(table, name, common != null ? common : describeCatalogQuery("FROM " + name));
+            }
+            default -> translateFunction(table, lateral);
+        };
+    }
+
+    private Item bindSubquery(Node table, Query query) {
+        return bindRelation(table, "(" + query.sql() + ")", query);
+    }
+
+    private Item bindRelation(Node table, String sql, Query query) {
+        String alias = "relation_%d_%d".formatted(scope.depth(), relationCount++);
+        List<Query.Column> renamed = QueryTranslator.renameColumns(query, table.getTexts("column_name_alias"))
+                .columns();
+        List<SqlType> types = query.getTypes();
+        Set<String> usedNames = new HashSet<>();
+        StringJoiner sqlNames = new StringJoiner(", ", "(", ")");
+        List<Query.Column> columns = new ArrayList<>();
+        for (Query.Column column : renamed) {
+            // DuckDB ignores case. The real name is kept where possible, since its errors quote it.
+            String sqlName = column.name();
+            while (!usedNames.add(Ascii.toLowerCase(sqlName))) {
+                sqlName += "#" + columns.size();
+            }
+            sqlNames.add(SqlQuoting.quoteIdentifier(sqlName));
+            columns.add(new Query.Column(
+                    column.name(),
+                    Expr.of(alias + "." + SqlQuoting.quoteIdentifier(sqlName), types.get(columns.size()))));
+        }
+        return new Item(
+                sql + " AS " + alias + sqlNames,
+                new Namespace(table.hasValue("alias") ? Map.of(table.getText("alias"), columns) : Map.of(), columns));
+    }
+
+    private Query describeCatalogQuery(String sql) {
+        return new Query(
+                sql,
+                scope.environment().describeQuery(sql).stream()
+                        .map(column -> new Query.Column(column.name(), Expr.of("", SqlType.of(column.type()))))
+                        .toList());
+    }
+
+    private Query translateValues(Node table) {
+        List<List<Expr>> rows = table.getNodeLists("values").stream()
+                .map(row -> ExpressionTranslator.translateAll(row, scope))
+                .toList();
+        int columnCount = rows.getFirst().size();
+        Errors.checkSyntax(
+                rows.stream().allMatch(row -> row.size() == columnCount), "VALUES lists must all be the same length");
+        List<SqlType> types = IntStream.range(0, columnCount)
+                .mapToObj(index -> Coercions.getCommonType(Lists.transform(rows, row -> row.get(index)), "VALUES"))
+                .toList();
+        return new Query(
+                rows.stream()
+                        .map(row -> Expr.joinSql(
+                                Streams.zip(row.stream(), types.stream(), CastTranslator::castValue)
+                                        .toList(),
+                                ", "))
+                        .collect(joining("), (", "VALUES (", ")")),
+                IntStream.range(0, columnCount)
+                        .mapToObj(index -> new Query.Column("column" + (index + 1), Expr.of("", types.get(index))))
+                        .toList());
+    }
+
+    private Item translateFunction(Node table, Scope lateral) {
+        if (table.hasValue("source_name")) {
+            String sourceName = table.getText("source_name");
+            List<Query.Column> columns = scope.environment().getSourceColumns(sourceName).entrySet().stream()
+                    .map(column -> new Query.Column(column.getKey(), Expr.of("", column.getValue())))
+                    .toList();
+            return bindRelation(
+                    table,
+                    ScanSource.FUNCTION_NAME + "(" + SqlQuoting.quoteString(sourceName) + ")",
+                    new Query("", columns));
+        }
+        Node call = table.getNode("function");
+        String name = call.getFunctionName();
+        if (PgCatalog.hasFunction(name + "_rows")) {
+            return bindSubquery(table, describeCatalogQuery("FROM " + PgCatalog.PREFIX + name + "_rows()"));
+        }
+        boolean hasOrdinality = table.getText("with_ordinality").equals("WITH_ORDINALITY");
+        List<Expr> values = new ArrayList<>();
+        List<Expr> arguments = CallTranslator.translateArguments(call, lateral);
+        String source = "";
+        String ordinality;
+        if (BuiltInFunctions.hasFunction(name + "_rows")) {
+            Call series = Call.resolveCall(name + "_rows", arguments);
+            source = " FROM (" + series.formatSql(Call.Clauses.NONE) + ") AS series(element)";
+            values.add(Expr.createTyped("series.element", series.type()));
+            // A series is monotonic, so this is the order of generation, which a lateral join would not keep.
+            ordinality =
+                    "row_number() OVER (ORDER BY CASE WHEN series.element >= %s THEN series.element END, series.element DESC)"
+                            .formatted(series.arguments().getFirst().sql());
+        } else if (name.equals("unnest") && !arguments.isEmpty()) {
+            arguments.forEach(array -> values.add(Call.callFunction(name, array)));
+            ordinality = arguments.stream()
+                    .map(array -> "len(" + array.sql() + ")")
+                    .collect(joining(", ", "unnest(generate_series(1, greatest(", ")))"));
+        } else if (hasOrdinality) {
+            throw Errors.createUnsupportedError("WITH ORDINALITY on " + name);
+        } else {
+            values.add(CallTranslator.translateCall(call, lateral));
+            ordinality = "";
+        }
+        String columnName = values.size() == 1 ? table.getText("alias") : name;
+        List<Query.Column> columns =
+                new ArrayList<>(Lists.transform(values, value -> new Query.Column(columnName, value)));
+        if (hasOrdinality) {
+            columns.add(new Query.Column("ordinality", Expr.of(ordinality, SqlType.of(PgType.INT8))));
+        }
+        return bindSubquery(table, new Query("SELECT " + QueryTranslator.formatSelectList(columns) + source, columns));
+    }
+
+    private Item translateJoin(Node join, Namespace lateralNames) {
+        Item left = translateItem(join.getNode("left"), lateralNames);
+        Item right = translateItem(join.getNode("right"), lateralNames.combineWith(left.names()));
+        Namespace names = left.names().combineWith(right.names());
+        String rightSql = join.getNode("right").hasType("JOIN") ? "(" + right.sql() + ")" : right.sql();
+        if (join.getText("ref_type").equals("CROSS")) {
+            return new Item(left.sql() + " CROSS JOIN " + rightSql, names);
+        }
+        String joinType = join.getText("join_type");
+        List<String> keyNames = join.getText("ref_type").equals("NATURAL")
+                ? left.names().columns().stream()
+                        .map(Query.Column::name)
+                        .filter(right.names()::hasColumn)
+                        .toList()
+                : join.getTexts("using_columns");
+        List<String> conditions = new ArrayList<>();
+        join.findNode("condition")
+                .ifPresent(condition -> conditions.add(
+                        ExpressionTranslator.translateCondition(condition, "JOIN", scope.withNames(names))));
+        List<Query.Column> columns = new ArrayList<>();
+        for (String keyName : keyNames) {
+            Expr leftKey = getKey(left, keyName);
+            Expr rightKey = getKey(right, keyName);
+            conditions.add(Comparisons.compareValues(leftKey, "=", rightKey).sql());
+            List<Expr> keys = Coercions.unifyValues(List.of(leftKey, rightKey), "JOIN");
+            columns.add(new Query.Column(
+                    keyName,
+                    switch (joinType) {
+                        case "FULL" ->
+                            Expr.of(
+                                    "coalesce(" + Expr.joinSql(keys, ", ") + ")",
+                                    keys.getFirst().type());
+                        case "RIGHT" -> keys.getLast();
+                        default -> keys.getFirst();
+                    }));
+        }
+        names.columns().stream()
+                .filter(column -> !keyNames.contains(column.name()))
+                .forEach(columns::add);
+        return new Item(
+                "%s %s JOIN %s ON %s"
+                        .formatted(
+                                left.sql(),
+                                joinType,
+                                rightSql,
+                                conditions.isEmpty() ? "true" : String.join(" AND ", conditions)),
+                new Namespace(names.relations(), columns));
+    }
+
+    private static Expr getKey(Item item, String name) {
+        return Namespace.findColumn(item.names().columns(), name)
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "column \"%s\" of the USING clause does not exist on both sides".formatted(name)));
+    }
+}

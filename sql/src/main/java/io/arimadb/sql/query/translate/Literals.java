@@ -1,0 +1,106 @@
+package io.arimadb.sql.query.translate;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.arimadb.sql.query.builtin.JavaFunctions;
+import io.arimadb.sql.query.duckdb.DuckDbValues;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.token.SqlQuoting;
+import io.arimadb.sql.type.PgType;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** Translates literals and parameters. A literal is read by its {@link PgType}, never by DuckDB's more lenient rules. */
+public final class Literals {
+    /** The parameter that holds the start time of the transaction. */
+    public static final String TRANSACTION_TIME_PARAMETER = "transaction_time";
+
+    /** The parameter that holds the start time of the statement. */
+    public static final String STATEMENT_TIME_PARAMETER = "statement_time";
+
+    /** The client's {@code $1} becomes {@code $p1}, since DuckDB's numbered parameters must be consecutive. */
+    public static final String PARAMETER_PREFIX = "p";
+
+    /** A longer number is a double, so that a product of two exact ones fits a DECIMAL. */
+    private static final int MAX_EXACT_DIGIT_COUNT = 20;
+
+    private Literals() {}
+
+    static Expr translateLiteral(Node literal) {
+        String text = literal.getText("text");
+        return switch (literal.getText("kind")) {
+            case "NULL_LITERAL" -> Expr.NULL;
+            case "BOOLEAN" -> Expr.createPredicate(text);
+            case "STRING" -> createString(text);
+            case "INTEGER", "NUMERIC" -> createNumber(text);
+            default -> throw Errors.createUnsupportedError("this kind of literal");
+        };
+    }
+
+    static Expr createString(String text) {
+        return Expr.createUntyped(SqlQuoting.quoteString(text) + "::VARCHAR", text, type -> parseLiteral(text, type));
+    }
+
+    static Expr createNumber(String text) {
+        SqlType type = Ints.tryParse(text) != null
+                ? SqlType.of(PgType.INT4)
+                : Longs.tryParse(text) != null ? SqlType.of(PgType.INT8) : getNumericType(text);
+        return new Expr(parseLiteral(text, type).sql(), type, text, List.of(), null);
+    }
+
+    /** Returns the type that holds the numeric literal {@code text} exactly, if there is one. */
+    static SqlType getNumericType(String text) {
+        return PgType.NUMERIC.parseText(text, ZoneOffset.UTC) instanceof BigDecimal number
+                        && Math.max(0, number.precision() - number.scale()) + Math.max(0, number.scale())
+                                <= MAX_EXACT_DIGIT_COUNT
+                ? SqlType.ofDecimal(Math.max(0, number.scale()))
+                : SqlType.of(PgType.NUMERIC);
+    }
+
+    static Expr translateParameter(Node parameter, Environment environment) {
+        int number = Integer.parseInt(parameter.getText("identifier"));
+        String name = PARAMETER_PREFIX + number;
+        PgType declaredType = environment.getParameterType(number);
+        if (declaredType != PgType.UNKNOWN) {
+            return createParameter(name, declaredType);
+        }
+        return Expr.createUntyped(createParameter(name, PgType.TEXT).sql(), null, type -> {
+            environment.inferParameterType(number, type.pgType());
+            return CastTranslator.castValue(createParameter(name, environment.getParameterType(number)), type);
+        });
+    }
+
+    /** Values are bound as text, so the first cast spares DuckDB a second binding of the statement. */
+    static Expr createParameter(String name, PgType type) {
+        Expr text = Expr.of("$" + name + "::VARCHAR", SqlType.of(PgType.TEXT));
+        return type == PgType.INTERVAL
+                ? CastTranslator.castValue(text, SqlType.of(type))
+                : Expr.createTyped(text.sql(), SqlType.of(type));
+    }
+
+    private static Expr parseLiteral(String text, SqlType type) {
+        if (type.pgType() == PgType.RECORD) {
+            throw Errors.createUnsupportedError("a record literal");
+        }
+        if (type.isArray()) {
+            List<Expr> elements = ((List<?>) PgType.TEXT_ARRAY.parseText(text, ZoneOffset.UTC))
+                    .stream()
+                            .map(element -> element == null ? Expr.NULL : createString((String) element))
+                            .toList();
+            return Expr.createTyped(
+                    "[" + Expr.joinSql(Coercions.castAll(elements, type.getElementType()), ", ") + "]", type);
+        }
+        Object value = type.pgType().parseText(text, ZoneOffset.UTC);
+        return Expr.of(
+                switch (type.pgType()) {
+                    // A plan serves any session on any day, so these are parsed again when it runs.
+                    case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+                        JavaFunctions.getParserName(type.pgType()) + "(" + SqlQuoting.quoteString(text) + ")";
+                    default ->
+                        SqlQuoting.quoteString(DuckDbValues.formatValue(value, type.pgType())) + "::"
+                                + type.getDuckDbName();
+                },
+                type);
+    }
+}

@@ -1,0 +1,44 @@
+package io.arimadb.sql.query.translate;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The names that a FROM clause provides.
+ *
+ * @param columns what {@code *} and unqualified names refer to; a join merges its USING columns here
+ */
+record Namespace(Map<String, List<Query.Column>> relations, List<Query.Column> columns) {
+    static final Namespace EMPTY = new Namespace(Map.of(), List.of());
+
+    Namespace combineWith(Namespace other) {
+        Map<String, List<Query.Column>> combined = new HashMap<>(relations);
+        other.relations.forEach((name, relation) -> Errors.checkSyntax(
+                combined.put(name, relation) == null, "table name \"%s\" specified more than once".formatted(name)));
+        return new Namespace(
+                combined,
+                Stream.concat(columns.stream(), other.columns.stream()).toList());
+    }
+
+    boolean hasColumn(String name) {
+        return columns.stream().anyMatch(column -> column.name().equals(name));
+    }
+
+    /** Returns the column called {@code name}, or throws if several different ones are. */
+    static Optional<Expr> findColumn(List<Query.Column> columns, String name) {
+        List<Expr> matches = columns.stream()
+                .filter(column -> column.name().equals(name))
+                .map(Query.Column::value)
+                .toList();
+        if (matches.stream().map(Expr::sql).distinct().count() > 1) {
+            throw new ArimadbException(
+                    ErrorCode.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous".formatted(name));
+        }
+        return matches.stream().findFirst();
+    }
+}

@@ -1,0 +1,49 @@
+package io.arimadb.sql.query.translate;
+
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** A translated query: its DuckDB SQL, and the name and value of each result column. */
+record Query(String sql, List<Column> columns) {
+    /** A named value. Names need not be unique. */
+    record Column(String name, Expr value) {}
+
+    /** Returns the types that an enclosing query sees, in which an untyped value is text. */
+    List<SqlType> getTypes() {
+        return columns.stream()
+                .map(column -> column.value().isUntyped()
+                        ? SqlType.of(PgType.TEXT)
+                        : column.value().type())
+                .toList();
+    }
+
+    /** Returns this query with each column converted. The converter also receives the column's index. */
+    Query convertColumns(BiFunction<Expr, Integer, Expr> converter) {
+        List<String> names = new ArrayList<>();
+        List<String> values = new ArrayList<>();
+        List<Column> converted = new ArrayList<>();
+        for (Column column : columns) {
+            String name = "unconverted_" + names.size();
+            Expr value = converter.apply(
+                    column.value().isUntyped()
+                            ? column.value()
+                            : Expr.of(name, column.value().type()),
+                    names.size());
+            names.add(name);
+            values.add(value.sql());
+            converted.add(new Column(column.name(), value));
+        }
+        return new Query(
+                values.equals(names)
+                        ? sql
+                        : "SELECT %s FROM (%s) AS unconverted(%s)"
+                                .formatted(String.join(", ", values), sql, String.join(", ", names)),
+                converted);
+    }
+
+    Query castColumns(List<SqlType> types) {
+        return convertColumns((column, index) -> CastTranslator.castValue(column, types.get(index)));
+    }
+}

@@ -1,0 +1,143 @@
+package io.arimadb.sql.query.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.token.SqlQuoting;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Translates a query in PostgreSQL's dialect to DuckDB SQL with the same result. It resolves every name, type and
+ * overload by PostgreSQL's rules and spells out each conversion, so DuckDB only plans and executes.
+ */
+public final class QueryTranslator {
+    /** DuckDB SQL, and the columns of its result as the client sees them. */
+    public record Translation(String sql, List<ResultColumn> columns) {}
+
+    private QueryTranslator() {}
+
+    /** Translates {@code statement}, whose table references must be resolved and whose columns must have aliases. */
+    public static Translation translateStatement(Node statement, Environment environment) {
+        Query query = translateQuery(statement, Scope.createRoot(environment));
+        List<ResultColumn> columns = new ArrayList<>();
+        for (Query.Column column : query.columns()) {
+            if (column.value().getPgType() == PgType.RECORD) {
+                throw Errors.createUnsupportedError("a record in result column \"%s\"".formatted(column.name()));
+            }
+            columns.add(new ResultColumn(column.name(), column.value().type().getResultType()));
+        }
+        return new Translation(query.sql(), List.copyOf(columns));
+    }
+
+    static Query translateQuery(Node node, Scope outerScope) {
+        Scope scope = outerScope.createChild();
+        List<String> definitions = new ArrayList<>();
+        boolean isRecursive = false;
+        for (Node commonTable : node.getNode("cte_map").getNodes("map")) {
+            Node definition = commonTable.getNode("value");
+            Node body = definition.getNode("query_node");
+            Query query = renameColumns(translateQuery(body, scope), definition.getTexts("aliases"));
+            isRecursive |= body.hasType("RECURSIVE_CTE_NODE");
+            // An inlined definition would call a volatile function once for each use.
+            boolean isMaterialized = definition.getText("materialized").endsWith("ALWAYS")
+                    || body.containsMatch(BuiltInFunctions::isVolatile);
+            definitions.add("%s AS %s(%s)"
+                    .formatted(
+                            SqlQuoting.quoteIdentifier(commonTable.getText("key")),
+                            isMaterialized ? "MATERIALIZED " : "",
+                            query.sql()));
+            scope = scope.withCommonTable(commonTable.getText("key"), query);
+        }
+        Query body = switch (node.getText("type")) {
+            case "SELECT_NODE" -> SelectTranslator.translateSelect(node, scope);
+            case "RECURSIVE_CTE_NODE" -> translateRecursion(node, scope);
+            default -> translateSetOperation(node, scope);
+        };
+        return definitions.isEmpty()
+                ? body
+                : new Query(
+                        (isRecursive ? "WITH RECURSIVE " : "WITH ") + String.join(", ", definitions) + " " + body.sql(),
+                        body.columns());
+    }
+
+    /** Gives {@code names} to the leading columns. */
+    static Query renameColumns(Query query, List<String> names) {
+        List<Query.Column> columns = new ArrayList<>(query.columns());
+        Errors.checkSyntax(
+                names.size() <= columns.size(),
+                "%d column names are given for %d columns".formatted(names.size(), columns.size()));
+        for (int index = 0; index < names.size(); index++) {
+            columns.set(
+                    index, new Query.Column(names.get(index), columns.get(index).value()));
+        }
+        return new Query(query.sql(), columns);
+    }
+
+    static String formatSelectList(List<Query.Column> columns) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> columns.get(index).value().sql() + " AS result_" + index)
+                .collect(joining(", "));
+    }
+
+    private static Query translateSetOperation(Node node, Scope scope) {
+        String operation = node.getText("setop_type");
+        List<Query> branches = node.getNodes("children").stream()
+                .map(child -> translateQuery(child, scope))
+                .toList();
+        List<SqlType> types = findCommonTypes(branches, operation);
+        List<Query.Column> columns = Streams.mapWithIndex(
+                        branches.getFirst().columns().stream(),
+                        (column, index) -> new Query.Column(
+                                column.name(), Expr.of(Long.toString(index + 1), types.get((int) index))))
+                .toList();
+        String sql = branches.stream()
+                .map(branch -> "(" + branch.castColumns(types).sql() + ")")
+                .collect(joining(" " + operation + (node.isTrue("setop_all") ? " ALL " : " ")));
+        return new Query(
+                sql + SelectTranslator.translateOrderAndLimit(node, columns, scope, /* allowsExpressions= */ false),
+                columns);
+    }
+
+    private static List<SqlType> findCommonTypes(List<Query> branches, String operation) {
+        int columnCount = branches.getFirst().columns().size();
+        Errors.checkSyntax(
+                branches.stream().allMatch(branch -> branch.columns().size() == columnCount),
+                "each %s query must have the same number of columns".formatted(operation));
+        return IntStream.range(0, columnCount)
+                .mapToObj(index -> Coercions.getCommonType(
+                        Lists.transform(
+                                branches, branch -> branch.columns().get(index).value()),
+                        operation))
+                .toList();
+    }
+
+    /** The first term fixes the column types. A numeric becomes a double, since its scale can grow in each iteration. */
+    private static Query translateRecursion(Node node, Scope scope) {
+        Query first = translateQuery(node.getNode("left"), scope);
+        List<SqlType> types = Lists.transform(first.getTypes(), type -> SqlType.of(type.pgType()));
+        Query anchor = renameColumns(first.castColumns(types), node.getTexts("aliases"));
+        Query step = translateQuery(node.getNode("right"), scope.withCommonTable(node.getText("cte_name"), anchor));
+        List<SqlType> commonTypes = findCommonTypes(List.of(anchor, step), "UNION");
+        if (!commonTypes.equals(types)) {
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "a recursive query has the types %s in its first term but %s overall; cast the first term"
+                            .formatted(types, commonTypes));
+        }
+        return new Query(
+                "(%s) UNION %s(%s)"
+                        .formatted(
+                                anchor.sql(),
+                                node.isTrue("union_all") ? "ALL " : "",
+                                step.castColumns(types).sql()),
+                anchor.columns());
+    }
+}

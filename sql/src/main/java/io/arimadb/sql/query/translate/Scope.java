@@ -1,0 +1,76 @@
+package io.arimadb.sql.query.translate;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.token.SqlQuoting;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names visible at one point of a statement.
+ *
+ * @param parent the scope of the enclosing query
+ * @param depth the number of enclosing queries, which keeps the generated table aliases apart
+ */
+record Scope(
+        Environment environment, @Nullable Scope parent, int depth, Map<String, Query> commonTables, Namespace names) {
+    static Scope createRoot(Environment environment) {
+        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY);
+    }
+
+    Scope createChild() {
+        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY);
+    }
+
+    Scope withNames(Namespace newNames) {
+        return new Scope(environment, parent, depth, commonTables, newNames);
+    }
+
+    Scope withCommonTable(String name, Query query) {
+        Map<String, Query> extended = new HashMap<>(commonTables);
+        extended.put(name, query);
+        return new Scope(environment, parent, depth, extended, names);
+    }
+
+    /** Resolves {@code column} or {@code table.column} in the innermost query that has it. */
+    Expr resolveColumn(List<String> path) {
+        String name = path.getLast();
+        if (path.size() > 1) {
+            List<Query.Column> columns = resolveRelation(String.join(".", path.subList(0, path.size() - 1)));
+            return Namespace.findColumn(columns, name)
+                    .orElseThrow(() -> createColumnError(String.join(".", path), name, columns));
+        }
+        return streamScopes()
+                .flatMap(scope -> Namespace.findColumn(scope.names.columns(), name).stream())
+                .findFirst()
+                .orElseThrow(() -> names.relations().containsKey(name)
+                        ? Errors.createUnsupportedError("a whole row as a value")
+                        : createColumnError('"' + name + '"', name, names.columns()));
+    }
+
+    List<Query.Column> resolveRelation(String name) {
+        return streamScopes()
+                .flatMap(scope -> Stream.ofNullable(scope.names.relations().get(name)))
+                .findFirst()
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"".formatted(name)));
+    }
+
+    private Stream<Scope> streamScopes() {
+        return Stream.concat(Stream.of(this), Stream.ofNullable(parent).flatMap(Scope::streamScopes));
+    }
+
+    private static ArimadbException createColumnError(String reference, String name, List<Query.Column> candidates) {
+        String hint = candidates.stream()
+                .map(Query.Column::name)
+                .filter(name::equalsIgnoreCase)
+                .findFirst()
+                .map(similar -> "; write " + SqlQuoting.quoteIdentifier(similar))
+                .orElse("");
+        return new ArimadbException(
+                ErrorCode.UNDEFINED_COLUMN, "column %s does not exist%s".formatted(reference, hint));
+    }
+}

@@ -1,0 +1,137 @@
+package io.arimadb.sql.query.translate;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MoreCollectors;
+import com.google.common.primitives.Ints;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.syntax.Node;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/** Translates the clauses of one SELECT. */
+final class SelectTranslator {
+    private SelectTranslator() {}
+
+    static Query translateSelect(Node select, Scope outerScope) {
+        Errors.checkSyntax(
+                select.getText("aggregate_handling").equals("STANDARD_HANDLING"),
+                "GROUP BY ALL needs a list of expressions");
+        Node table = select.getNode("from_table");
+        FromTranslator.Item from =
+                table.hasType("EMPTY") ? null : new FromTranslator(outerScope).translateItem(table, Namespace.EMPTY);
+        Scope scope = from == null ? outerScope : outerScope.withNames(from.names());
+        // A parameter takes its type from its first typed use, and a condition is the likeliest place for one.
+        String where = translateClause(select, "where_clause", "WHERE", scope);
+        List<Query.Column> columns = select.getNodes("select_list").stream()
+                .flatMap(item -> translateItem(item, scope).stream())
+                .toList();
+        String distinct = findModifier(select, "DISTINCT_MODIFIER")
+                .map(modifier -> translateDistinct(modifier, columns, scope))
+                .orElse("");
+        String sql = "SELECT " + distinct + QueryTranslator.formatSelectList(columns)
+                + (from == null ? "" : " FROM " + from.sql())
+                + where
+                + translateGroups(select, columns, scope)
+                + translateClause(select, "having", "HAVING", scope)
+                + translateOrderAndLimit(select, columns, scope, !distinct.equals("DISTINCT "));
+        return new Query(sql, columns);
+    }
+
+    /** Without {@code allowsExpressions}, each sort key must be one of {@code columns}. */
+    static String translateOrderAndLimit(
+            Node query, List<Query.Column> columns, Scope scope, boolean allowsExpressions) {
+        StringJoiner keys = new StringJoiner(", ", " ORDER BY ", "").setEmptyValue("");
+        for (Node order : findModifier(query, "ORDER_MODIFIER")
+                .map(modifier -> modifier.getNodes("orders"))
+                .orElse(List.of())) {
+            String key = resolveKey(order.getNode("expression"), columns, scope).sql();
+            int position =
+                    Lists.transform(columns, column -> column.value().sql()).indexOf(key) + 1;
+            Errors.checkSyntax(
+                    position > 0 || allowsExpressions,
+                    "with DISTINCT or a set operation, ORDER BY expressions must appear in the select list");
+            keys.add(WindowTranslator.formatSortKey(position > 0 ? Integer.toString(position) : key, order));
+        }
+        StringBuilder sql = new StringBuilder(keys.toString());
+        findModifier(query, "LIMIT_MODIFIER").ifPresent(modifier -> {
+            Errors.checkSyntax(modifier.getText("limit_type").equals("ROW_COUNT"), "LIMIT takes a row count");
+            for (String clause : List.of("LIMIT", "OFFSET")) {
+                modifier.findNode(Ascii.toLowerCase(clause))
+                        .ifPresent(count -> sql.append(' ')
+                                .append(clause)
+                                .append(' ')
+                                .append(ExpressionTranslator.castToRowCount(
+                                        ExpressionTranslator.translateExpression(
+                                                count, scope.withNames(Namespace.EMPTY)),
+                                        clause)));
+            }
+        });
+        return sql.toString();
+    }
+
+    private static List<Query.Column> translateItem(Node item, Scope scope) {
+        if (!item.hasClass("STAR")) {
+            return List.of(
+                    new Query.Column(item.getText("alias"), ExpressionTranslator.translateExpression(item, scope)));
+        }
+        Errors.checkSyntax(item.getChildren().isEmpty() && !item.hasValue("exclude_list"), "* takes no modifiers");
+        List<Query.Column> columns = item.hasValue("relation_name")
+                ? scope.resolveRelation(item.getText("relation_name"))
+                : scope.names().columns();
+        Errors.checkSyntax(!columns.isEmpty(), "SELECT * with no tables specified is not valid");
+        return columns;
+    }
+
+    private static String translateClause(Node select, String field, String keyword, Scope scope) {
+        return select.findNode(field)
+                .map(condition ->
+                        " " + keyword + " " + ExpressionTranslator.translateCondition(condition, keyword, scope))
+                .orElse("");
+    }
+
+    private static String translateDistinct(Node modifier, List<Query.Column> columns, Scope scope) {
+        List<Expr> keys =
+                Lists.transform(modifier.getNodes("distinct_on_targets"), key -> resolveKey(key, columns, scope));
+        return keys.isEmpty() ? "DISTINCT " : "DISTINCT ON (" + Expr.joinSql(keys, ", ") + ") ";
+    }
+
+    /** Unlike a sort key, a grouping key names an input column in preference to a result column. */
+    private static String translateGroups(Node select, List<Query.Column> columns, Scope scope) {
+        List<Expr> keys = select.getNodes("group_expressions").stream()
+                .map(key -> key.hasClass("COLUMN_REF")
+                                && scope.names()
+                                        .hasColumn(key.getTexts("column_names").getFirst())
+                        ? ExpressionTranslator.translateExpression(key, scope)
+                        : resolveKey(key, columns, scope))
+                .toList();
+        List<String> sets = select.getIntegerLists("group_sets").stream()
+                .map(set -> "(" + Expr.joinSql(Lists.transform(set, keys::get), ", ") + ")")
+                .toList();
+        return sets.isEmpty() ? "" : " GROUP BY GROUPING SETS (" + String.join(", ", sets) + ")";
+    }
+
+    /** A number is a position in the select list, and a result column's name takes precedence over an input column's. */
+    private static Expr resolveKey(Node key, List<Query.Column> columns, Scope scope) {
+        if (key.hasClass("CONSTANT")) {
+            Integer position = key.findLiteral("INTEGER").map(Ints::tryParse).orElse(null);
+            if (position == null || position < 1 || position > columns.size()) {
+                throw new ArimadbException(
+                        ErrorCode.SYNTAX_ERROR,
+                        "a constant sort or grouping key must be a position from 1 to " + columns.size());
+            }
+            return columns.get(position - 1).value();
+        }
+        List<String> names = key.getTexts("column_names");
+        return (names.size() == 1 ? Namespace.findColumn(columns, names.getFirst()) : Optional.<Expr>empty())
+                .orElseGet(() -> ExpressionTranslator.translateExpression(key, scope));
+    }
+
+    private static Optional<Node> findModifier(Node query, String type) {
+        return query.getNodes("modifiers").stream()
+                .filter(modifier -> modifier.hasType(type))
+                .collect(MoreCollectors.toOptional());
+    }
+}

@@ -1,0 +1,89 @@
+package io.arimadb.sql.query.translate;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.sql.query.duckdb.DuckDbValues;
+import io.arimadb.sql.type.PgType;
+
+/**
+ * The type of an expression. DuckDB has no decimal of unlimited precision, so a {@code numeric} is a DECIMAL where its
+ * scale is known before execution, and otherwise a DOUBLE.
+ *
+ * @param scale the fractional digits of an exact numeric, or of each element of an array of them; otherwise negative
+ */
+public record SqlType(PgType pgType, int scale) {
+    static final int MAX_PRECISION = 38;
+
+    private static final int NO_SCALE = -1;
+
+    /** A column that was declared numeric. It computes as a numeric, but is reported as what it stores. */
+    public static final SqlType STORED_NUMERIC = new SqlType(PgType.NUMERIC, -2);
+
+    /** A numeric of this type is a double. */
+    public static SqlType of(PgType pgType) {
+        return new SqlType(pgType, NO_SCALE);
+    }
+
+    public static SqlType ofDecimal(int scale) {
+        return new SqlType(PgType.NUMERIC, scale);
+    }
+
+    /** Returns the type that a scan gives to a column of {@code pgType}. */
+    public static SqlType ofScanned(PgType pgType) {
+        return pgType == PgType.NUMERIC ? ofDecimal(0) : of(pgType);
+    }
+
+    PgType getResultType() {
+        return pgType == PgType.UNKNOWN ? PgType.TEXT : equals(STORED_NUMERIC) ? PgType.FLOAT8 : pgType;
+    }
+
+    boolean isDecimal() {
+        return pgType == PgType.NUMERIC && scale >= 0;
+    }
+
+    boolean isInteger() {
+        return pgType == PgType.INT2 || pgType == PgType.INT4 || pgType == PgType.INT8;
+    }
+
+    boolean isFloat() {
+        return pgType == PgType.FLOAT4 || pgType == PgType.FLOAT8;
+    }
+
+    boolean isNumber() {
+        return isInteger() || isFloat() || pgType == PgType.NUMERIC || pgType == PgType.OID;
+    }
+
+    boolean isString() {
+        return switch (pgType) {
+            case TEXT, VARCHAR, BPCHAR, NAME, CHAR -> true;
+            default -> false;
+        };
+    }
+
+    boolean isArray() {
+        return pgType.getElementType() != null;
+    }
+
+    SqlType getElementType() {
+        return new SqlType(requireNonNull(pgType.getElementType()), scale);
+    }
+
+    SqlType getArrayType() {
+        return new SqlType(
+                pgType.findArrayType().orElseThrow(() -> Errors.createUnsupportedError("an array of " + this)), scale);
+    }
+
+    String getDuckDbName() {
+        if (isArray()) {
+            return getElementType().getDuckDbName() + "[]";
+        }
+        return isDecimal()
+                ? "DECIMAL(%d, %d)".formatted(MAX_PRECISION, scale)
+                : DuckDbValues.getTypeName(pgType == PgType.NUMERIC ? PgType.FLOAT8 : pgType);
+    }
+
+    @Override
+    public String toString() {
+        return pgType.getSqlName();
+    }
+}

@@ -1,0 +1,118 @@
+package io.arimadb.sql.query.translate;
+
+import com.google.common.collect.Streams;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.TokenRewriter;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** Translates subqueries in expressions, and comparisons with the elements of an array. */
+final class SubqueryTranslator {
+    private SubqueryTranslator() {}
+
+    static Expr translateSubquery(Node subquery, Scope scope) {
+        return switch (subquery.getText("subquery_type")) {
+            case "EXISTS" ->
+                Expr.createPredicate("EXISTS (" + translateBody(subquery, scope).sql() + ")");
+            case "SCALAR" -> {
+                Query query = translateBody(subquery, scope);
+                yield Expr.of("(" + query.sql() + ")", getSingleType(query));
+            }
+            case "ANY" -> translateAny(subquery, scope);
+            default -> throw Errors.createUnsupportedError("this kind of subquery");
+        };
+    }
+
+    /** Translates {@code ARRAY(query)}. */
+    static Expr translateArray(Node subquery, Scope scope) {
+        Query query = translateBody(subquery, scope);
+        return Expr.createTyped(
+                "ARRAY(" + query.sql() + ")", getSingleType(query).getArrayType());
+    }
+
+    /** Translates {@code text LIKE ANY (patterns)} and its variants. */
+    static Expr translateLikeArray(Node call, Scope scope) {
+        Node quantifier = call.getArguments().getLast();
+        Errors.checkSyntax(quantifier.getArguments().size() == 1, "ANY and ALL take one array");
+        Expr text = ExpressionTranslator.translateExpression(call.getArguments().getFirst(), scope);
+        Expr patterns = Coercions.coerceValue(
+                ExpressionTranslator.translateExpression(
+                        quantifier.getArguments().getFirst(), scope),
+                PgType.TEXT_ARRAY,
+                "LIKE");
+        Expr matches = CastTranslator.mapElements(
+                patterns, pattern -> Call.callFunction(call.getFunctionName(), text, pattern));
+        boolean isAny = quantifier.isCallOf(TokenRewriter.LIKE_ANY);
+        return Expr.createPredicate((isAny ? "" : "NOT ")
+                + compareWithElements(Expr.createPredicate(Boolean.toString(isAny)), "=", matches)
+                        .sql());
+    }
+
+    private static Query translateBody(Node subquery, Scope scope) {
+        return QueryTranslator.translateQuery(subquery.getNode("subquery").getNode("node"), scope);
+    }
+
+    private static SqlType getSingleType(Query query) {
+        Errors.checkSyntax(query.columns().size() == 1, "subquery must return only one column");
+        return query.getTypes().getFirst();
+    }
+
+    private static Expr translateAny(Node subquery, Scope scope) {
+        Expr left = ExpressionTranslator.translateExpression(subquery.getNode("child"), scope);
+        String operator = subquery.getComparisonOperator();
+        Node select = subquery.getNode("subquery").getNode("node");
+        List<Node> selectList = select.getNodes("select_list");
+        // The parser expands ANY (array) to a subquery, whose call of unnest has no position in the text.
+        if (selectList.size() == 1
+                && selectList.getFirst().isCallOf("unnest")
+                && !selectList.getFirst().hasLocation()) {
+            return compareWithElements(
+                    left,
+                    operator,
+                    ExpressionTranslator.translateExpression(
+                            selectList.getFirst().getArguments().getFirst(), scope));
+        }
+        Query query = translateBody(subquery, scope);
+        List<Expr> operands = left.fields().isEmpty() ? List.of(left) : left.fields();
+        Errors.checkSyntax(
+                operands.size() == query.columns().size(),
+                "the subquery must have %d columns".formatted(operands.size()));
+        if (operands.size() > 1 && !operator.equals("=")) {
+            throw Errors.createUnsupportedError("a row comparison with ANY or ALL other than IN and NOT IN");
+        }
+        List<SqlType> types = Streams.zip(
+                        operands.stream(),
+                        query.getTypes().stream(),
+                        (operand, type) -> Coercions.getComparisonType(operand, operator, Expr.of("", type)))
+                .toList();
+        return Expr.createPredicate("(%s) %s ANY (%s)"
+                .formatted(
+                        Expr.joinSql(
+                                Streams.zip(operands.stream(), types.stream(), Coercions::castForComparison)
+                                        .toList(),
+                                ", "),
+                        operator,
+                        query.convertColumns((column, index) -> Coercions.castForComparison(column, types.get(index)))
+                                .sql()));
+    }
+
+    private static Expr compareWithElements(Expr left, String operator, Expr right) {
+        SqlType leftType = left.isUntyped() ? SqlType.of(PgType.TEXT) : SqlType.of(left.getPgType());
+        Expr array = right.isUntyped() ? CastTranslator.castValue(right, leftType.getArrayType()) : right;
+        if (!array.type().isArray()) {
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH, "ANY and ALL require an array, not type " + array.type());
+        }
+        SqlType type = Coercions.getComparisonType(
+                left, operator, Expr.of("", array.type().getElementType()));
+        return Expr.createPredicate("CASE WHEN %s IS NOT NULL THEN %s %s ANY (%s) END"
+                .formatted(
+                        array.sql(),
+                        Coercions.castForComparison(left, type).sql(),
+                        operator,
+                        CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type))
+                                .sql()));
+    }
+}

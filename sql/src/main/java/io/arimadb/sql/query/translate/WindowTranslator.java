@@ -1,0 +1,104 @@
+package io.arimadb.sql.query.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Translates the OVER clause. */
+final class WindowTranslator {
+    private WindowTranslator() {}
+
+    static String translateWindow(Node window, Scope scope) {
+        if (window.isTrue("has_ignore_nulls") || window.hasValue("arg_orders")) {
+            throw Errors.createUnsupportedError("IGNORE NULLS or ORDER BY in the arguments of a window function");
+        }
+        List<Node> orders = window.getNodes("orders");
+        List<Expr> partitions = ExpressionTranslator.translateAll(window.getNodes("partitions"), scope);
+        List<Expr> keys =
+                ExpressionTranslator.translateAll(Lists.transform(orders, order -> order.getNode("expression")), scope);
+        String start = window.getText("start");
+        String end = window.getText("end");
+        String mode = Stream.of("RANGE", "GROUPS")
+                .filter(name -> start.endsWith(name) || end.endsWith(name))
+                .findFirst()
+                .orElse("ROWS");
+        boolean hasRangeOffset = mode.equals("RANGE") && (window.hasValue("start_expr") || window.hasValue("end_expr"));
+        if (hasRangeOffset) {
+            Errors.checkSyntax(keys.size() == 1, "RANGE with an offset requires exactly one ORDER BY column");
+            keys = List.of(widenRangeKey(keys.getFirst()));
+        }
+        List<String> bounds = new ArrayList<>();
+        for (String side : List.of("start", "end")) {
+            String kind = window.getText(side);
+            String direction = kind.contains("PRECEDING") ? " PRECEDING" : " FOLLOWING";
+            if (kind.startsWith("EXPR")) {
+                Expr offset = ExpressionTranslator.translateExpression(window.getNode(side + "_expr"), scope);
+                boolean isSubtracted = kind.contains("PRECEDING")
+                        != (hasRangeOffset && orders.getFirst().hasType("DESCENDING"));
+                bounds.add((hasRangeOffset
+                                ? translateRangeOffset(keys.getFirst(), offset, isSubtracted)
+                                : ExpressionTranslator.castToRowCount(offset, mode))
+                        + direction);
+            } else {
+                bounds.add(kind.startsWith("UNBOUNDED") ? "UNBOUNDED" + direction : "CURRENT ROW");
+            }
+        }
+        String exclusion = window.getText("exclude_clause").replace('_', ' ');
+        return " OVER (%s %s %s BETWEEN %s AND %s%s)"
+                .formatted(
+                        partitions.isEmpty() ? "" : "PARTITION BY " + Expr.joinSql(partitions, ", "),
+                        keys.isEmpty()
+                                ? ""
+                                : Streams.zip(
+                                                keys.stream().map(Expr::sql),
+                                                orders.stream(),
+                                                WindowTranslator::formatSortKey)
+                                        .collect(joining(", ", "ORDER BY ", "")),
+                        mode,
+                        bounds.getFirst(),
+                        bounds.getLast(),
+                        exclusion.equals("NO OTHER") ? "" : " EXCLUDE " + exclusion);
+    }
+
+    /** Appends the direction and the position of NULLs that {@code order} gives. */
+    static String formatSortKey(String keySql, Node order) {
+        String nullOrder = order.getText("null_order");
+        return keySql
+                + (order.hasType("DESCENDING") ? " DESC" : "")
+                + (nullOrder.startsWith("NULLS") ? " " + nullOrder.replace('_', ' ') : "");
+    }
+
+    /** Returns the key in a type that can also hold the key plus or minus an offset. */
+    private static Expr widenRangeKey(Expr key) {
+        return CastTranslator.castValue(
+                key,
+                SqlType.of(
+                        switch (key.getPgType()) {
+                            case INT2, INT4, INT8 -> PgType.INT8;
+                            case FLOAT4, FLOAT8, NUMERIC -> PgType.FLOAT8;
+                            case DATE, TIMESTAMP -> PgType.TIMESTAMP;
+                            case TIMESTAMPTZ -> PgType.TIMESTAMPTZ;
+                            case TIME, INTERVAL -> PgType.INTERVAL;
+                            default ->
+                                throw Errors.createUnsupportedError("RANGE with an offset on type " + key.type());
+                        }));
+    }
+
+    private static String translateRangeOffset(Expr key, Expr offset, boolean isSubtracted) {
+        Expr converted =
+                Coercions.coerceValue(offset, key.type().isNumber() ? key.getPgType() : PgType.INTERVAL, "RANGE");
+        if (key.type().isNumber() || key.getPgType() == PgType.INTERVAL) {
+            return converted.sql();
+        }
+        // A day or month has a different length from each row, so DuckDB receives the elapsed time for each.
+        Expr bound = Call.callFunction(isSubtracted ? "-" : "+", key, converted);
+        return "to_microseconds(%d * (epoch_us(%s) - epoch_us(%s)))"
+                .formatted(isSubtracted ? -1 : 1, bound.sql(), key.sql());
+    }
+}

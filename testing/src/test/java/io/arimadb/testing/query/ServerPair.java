@@ -1,0 +1,150 @@
+package io.arimadb.testing.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import com.google.common.io.Resources;
+import io.arimadb.testing.PostgresServer;
+import io.arimadb.testing.ProcessCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A connection to arimadb and one to PostgreSQL, which receive the same statements. */
+final class ServerPair implements AutoCloseable {
+    /** Sums of doubles depend on their order, and arimadb divides numerics in double precision. */
+    private static final double RELATIVE_TOLERANCE = 1e-11;
+
+    /** For a difference of nearly equal sums. */
+    private static final double ABSOLUTE_TOLERANCE = 1e-13;
+
+    private static final String SUCCESS = "00000";
+
+    private final Connection arimadb = ProcessCluster.getShared().connect();
+    private final Connection postgres = PostgresServer.getShared().connect();
+
+    /** The result of a query. A value is its text, or a Double if its type is inexact. */
+    record Outcome(String sqlState, List<String> columns, List<List<Object>> rows, String message) {
+        boolean isSuccess() {
+            return sqlState.equals(SUCCESS);
+        }
+    }
+
+    record Comparison(String sql, Outcome actual, Outcome expected) {
+        boolean isIdentical() {
+            return actual.sqlState.equals(expected.sqlState)
+                    && actual.columns.equals(expected.columns)
+                    && hasEqualRows();
+        }
+
+        boolean hasEqualRows() {
+            return actual.isSuccess() == expected.isSuccess()
+                    && actual.rows.size() == expected.rows.size()
+                    && findDifferentRow().isEmpty();
+        }
+
+        private OptionalInt findDifferentRow() {
+            return IntStream.range(0, Math.min(actual.rows.size(), expected.rows.size()))
+                    .filter(index -> !Streams.zip(
+                                    actual.rows.get(index).stream(),
+                                    expected.rows.get(index).stream(),
+                                    ServerPair::isEqualValue)
+                            .allMatch(Boolean::booleanValue))
+                    .findFirst();
+        }
+
+        @Override
+        public String toString() {
+            int rowIndex = findDifferentRow().orElse(0);
+            Function<Outcome, String> formatter = outcome -> outcome.isSuccess()
+                    ? "%s, row %d of %d: %s"
+                            .formatted(
+                                    outcome.columns,
+                                    rowIndex,
+                                    outcome.rows.size(),
+                                    Iterables.get(outcome.rows, rowIndex, List.of()))
+                    : outcome.sqlState + " " + outcome.message;
+            return "%n%s%n  arimadb:    %s%n  PostgreSQL: %s"
+                    .formatted(sql, formatter.apply(actual), formatter.apply(expected));
+        }
+    }
+
+    ServerPair() throws SQLException {}
+
+    static String readResource(String name) throws IOException {
+        return Resources.toString(Resources.getResource(ServerPair.class, name), UTF_8);
+    }
+
+    /** Splits a script at the semicolons that end a line, and drops its comment lines. */
+    static List<String> splitStatements(String script) {
+        return Splitter.on(";\n").trimResults().omitEmptyStrings().splitToList(script.replaceAll("(?m)^--.*", ""));
+    }
+
+    void executeOnBoth(String sql) throws SQLException {
+        executeOnEach(sql, sql);
+    }
+
+    void executeOnEach(String arimadbSql, String postgresSql) throws SQLException {
+        try (var first = arimadb.createStatement();
+                var second = postgres.createStatement()) {
+            first.execute(arimadbSql);
+            second.execute(postgresSql);
+        }
+    }
+
+    Comparison compareQuery(String sql) {
+        return new Comparison(sql, runQuery(arimadb, sql), runQuery(postgres, sql));
+    }
+
+    @Override
+    public void close() throws SQLException {
+        try (postgres) {
+            arimadb.close();
+        }
+    }
+
+    private static boolean isEqualValue(Object actual, Object expected) {
+        return Objects.equals(actual, expected)
+                || (actual instanceof Double first
+                        && expected instanceof Double second
+                        && Math.abs(first - second)
+                                <= RELATIVE_TOLERANCE * Math.min(Math.abs(first), Math.abs(second))
+                                        + (first == 0 || second == 0 ? ABSOLUTE_TOLERANCE : 0));
+    }
+
+    private static Outcome runQuery(Connection connection, String sql) {
+        try (var statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            ResultSetMetaData metadata = result.getMetaData();
+            List<String> columns = new ArrayList<>();
+            for (int column = 1; column <= metadata.getColumnCount(); column++) {
+                columns.add(metadata.getColumnLabel(column) + " " + metadata.getColumnTypeName(column));
+            }
+            List<List<Object>> rows = new ArrayList<>();
+            while (result.next()) {
+                List<Object> row = new ArrayList<>();
+                for (int column = 1; column <= columns.size(); column++) {
+                    String text = result.getString(column);
+                    boolean isInexact =
+                            text != null && Set.of("float8", "numeric").contains(metadata.getColumnTypeName(column));
+                    row.add(isInexact ? Double.valueOf(text) : text);
+                }
+                rows.add(row);
+            }
+            return new Outcome(SUCCESS, columns, rows, "");
+        } catch (SQLException e) {
+            return new Outcome(e.getSQLState(), List.of(), List.of(), e.getMessage());
+        }
+    }
+}
