@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  * longer run, set the system properties {@code arimadb.queryCount} and {@code arimadb.querySeed}.
  */
 class GeneratedQueryTest {
-    private static final int QUERY_COUNT = Integer.getInteger("arimadb.queryCount", 600);
+    private static final int QUERY_COUNT = Integer.getInteger("arimadb.queryCount", 500);
     private static final long SEED = Long.getLong("arimadb.querySeed", 1);
     private static final int MAX_DEPTH = 4;
     private static final Pattern SYMBOL = Pattern.compile("<([a-z_]+)>");

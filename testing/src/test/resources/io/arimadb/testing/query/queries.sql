@@ -187,3 +187,4 @@ SELECT * FROM days NATURAL JOIN (SELECT 1::bigint AS total, 2 AS "Total") x;
 SELECT 1 IN (SELECT unnest(NULL::int[])), 1 = ANY (NULL::int[]), 'a' NOT LIKE ALL (ARRAY['b', 'c']), (date '2020-01-01', interval '2 days') OVERLAPS (date '2020-01-02', NULL::date);
 WITH RECURSIVE r(n, x) AS (SELECT 1, 10.0 UNION ALL SELECT n + 1, x * 1.05 FROM r WHERE n < 4) SELECT * FROM r;
 SELECT CASE WHEN total > 9 THEN to_date('x', 'YYYY') END, 1 AS one, 'a' FROM days GROUP BY 1, 2, 3;
+SELECT mode() WITHIN GROUP (ORDER BY true), mode() WITHIN GROUP (ORDER BY ts DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY 0.5), (NULL::int[])[1], NULL::int[] @> '{NULL}' FROM readings;

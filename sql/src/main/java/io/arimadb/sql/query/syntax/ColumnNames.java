@@ -22,9 +22,13 @@ public final class ColumnNames {
     }
 
     private static String getName(Node expression) {
-        return findName(expression)
-                .or(() -> expression.findNode("type_expr").map(ColumnNames::getTypeName))
-                .orElse("?column?");
+        return findName(expression).or(() -> findCastName(expression)).orElse("?column?");
+    }
+
+    private static Optional<String> findCastName(Node expression) {
+        return expression.hasType("ARRAY_EXTRACT") || expression.hasType("ARRAY_SLICE")
+                ? findCastName(expression.getNodes("children").getFirst())
+                : expression.findNode("type_expr").map(ColumnNames::getTypeName);
     }
 
     private static String getTypeName(Node type) {

@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.translate;
 
-import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.builtin.JavaFunctions;
@@ -40,7 +39,7 @@ final class CastTranslator {
         if (type == PgType.NUMERIC) {
             return modifiers.isEmpty()
                     ? castToNumeric(operand)
-                    : castToDecimal(operand, modifiers.getFirst(), Iterables.get(modifiers, 1, 0));
+                    : castToDecimal(operand, modifiers.getFirst(), modifiers.size() > 1 ? modifiers.get(1) : 0);
         }
         Expr value = castValue(operand, SqlType.of(type));
         if (modifiers.isEmpty()) {

@@ -31,7 +31,7 @@ public final class Literals {
         String text = literal.getText("text");
         return switch (literal.getText("kind")) {
             case "NULL_LITERAL" -> Expr.NULL;
-            case "BOOLEAN" -> Expr.createPredicate(text);
+            case "BOOLEAN" -> Expr.createTyped(text, SqlType.of(PgType.BOOL));
             case "STRING" -> createString(text);
             case "INTEGER", "NUMERIC" -> createNumber(text);
             default -> throw Errors.createUnsupportedError("this kind of literal");

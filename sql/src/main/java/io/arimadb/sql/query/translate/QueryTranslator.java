@@ -3,7 +3,6 @@ package io.arimadb.sql.query.translate;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.ResultColumn;
@@ -93,10 +92,11 @@ public final class QueryTranslator {
                 .map(child -> translateQuery(child, scope))
                 .toList();
         List<SqlType> types = findCommonTypes(branches, operation);
-        List<Query.Column> columns = Streams.mapWithIndex(
-                        branches.getFirst().columns().stream(),
-                        (column, index) -> new Query.Column(
-                                column.name(), Expr.of(Long.toString(index + 1), types.get((int) index))))
+        // The SQL of each column is its position, which is how the ORDER BY clause must refer to it.
+        List<Query.Column> columns = IntStream.range(0, types.size())
+                .mapToObj(index -> new Query.Column(
+                        branches.getFirst().columns().get(index).name(),
+                        Expr.of(Integer.toString(index + 1), types.get(index))))
                 .toList();
         String sql = branches.stream()
                 .map(branch -> "(" + branch.castColumns(types).sql() + ")")
