@@ -26,6 +26,41 @@ A missing replica stays in the catalog and is restored in place, which keeps the
 therefore cannot tell health from the catalog, and would have called an empty disk healthy. The health view lists the
 workers itself.
 
+## Blocks of open transactions
+
+Repair first covered committed blocks only, and a commit checked that its workers had not restarted, but not that they were
+alive. With the three holders of an open transaction's block destroyed 70 s apart, the health view stayed clean, the commit
+succeeded, and the table could no longer be scanned.
+
+| Option | Outcome |
+|---|---|
+| Only refuse such a commit | Not enough: a load of an hour would fail for losses that repair absorbs in a minute. |
+| Each coordinator repairs its own transactions | Rejected. It needs a second planner, and other coordinators' health views would not see the blocks. |
+| A log record for every block | Rejected. It adds a third round trip to each one-row INSERT. |
+| One record a second for all of a coordinator's open blocks, and one when a transaction reads its own writes | Chosen. The blocks join the replica map, so repair, health and decommissioning needed no new logic. |
+
+The commit still copies blocks itself, since repair waits 60 s for a stopped worker. That makes it a second writer of
+replicas, which the argument for deleting surplus copies does not allow. So no file of an open transaction is deleted, and
+the commit adds its verified workers to the recorded ones. Replacing them would let a removal that was planned before the
+commit leave too few.
+
+## Deleting a lost range
+
+DELETE read the blocks to count its rows, so a lost range could not be deleted. Skipping unreadable blocks would report a
+wrong count during any outage. The catalog knows the count of a block that is deleted whole. Otherwise the block must be
+lost by evidence: its workers run without it, or an administrator has decommissioned them.
+
+## Many deletions
+
+Each deleted range was compared with all blocks and tombstones while the log was applied. One sweep in commit order now
+handles a transaction's ranges. Merging neighbouring ranges first would be simpler, but it retires more blocks, so replaying
+an old log could refuse a compaction that had succeeded and whose inputs are gone. The sweep retires exactly the same blocks.
+
+| 20,000 keys of 3e6 rows; one run each on a loaded machine | Before | After |
+|---|---|---|
+| The DELETE | Outcome unknown after 78 s | 1.5 s |
+| Restart of the coordinator, until a query answers | 85 s | 4.2 s |
+
 ## Compaction
 
 Merging whenever 8 small blocks exist would rewrite the growing block after every 7 inserts. Requiring the largest source to

@@ -81,6 +81,13 @@ first closed the arena under its readers and translated their exception. A stres
 that nobody had requested: on JDK 25, closing a shared arena sets the interrupt flag of a thread that is accessing it (1 of
 300 tries in isolation). A read lock around each page copy now lets deletion wait.
 
+Mappings lived as long as their softly reachable blocks, so a worker with spare heap reached `vm.max_map_count`: opening
+70,000 files of 74 KB crashed the JVM. Positional reads would end that, and the read-ahead problem below. They were not
+built, because they need either a descriptor for each block, whose limit is lower still, or an open for each slice. Instead
+the mapping is separate from the block, and the oldest of 32,768 is evicted. Cycling through the 70,000 files, the worst case
+for that rule, costs 83 to 114 µs a block. Below the limit, nine alternating runs on a loaded machine could not tell the
+versions apart: slices took 7.2-10.0 ns/row against 7.2-9.2 before, and scans 6.3-9.5 against 6.3-9.5.
+
 ## Generator
 
 The noise is a pure function of the seed and the row index, so only the recurrence is sequential. Generation takes 7-10

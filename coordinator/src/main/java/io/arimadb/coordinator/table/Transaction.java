@@ -3,7 +3,6 @@ package io.arimadb.coordinator.table;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.WrittenBlock;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -42,10 +41,6 @@ public interface Transaction extends AutoCloseable {
      * see {@link DeletionCounter}.
      */
     long deleteRanges(String tableName, KeyRangeSet keys);
-
-    default long deleteRange(String tableName, KeyRange range) {
-        return deleteRanges(tableName, KeyRangeSet.of(range));
-    }
 
     /**
      * Creates the table {@code (ts bigint, value double precision)} and has the workers fill it.

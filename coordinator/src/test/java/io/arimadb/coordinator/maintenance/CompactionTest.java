@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,12 +38,12 @@ class CompactionTest extends MaintenanceTestBase {
         startCluster(1, 1);
         BlockId blockId = insertKeys(1, 200_000);
         commit(transaction -> {
-            transaction.deleteRange(TABLE, new KeyRange(100, 147));
+            transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(100, 147)));
             writeKeys(transaction, 100, 147);
         });
         assertThat(compactor.runRound()).isFalse();
 
-        commit(transaction -> transaction.deleteRange(TABLE, new KeyRange(3, 199_999)));
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(3, 199_999))));
         runRoundsUntil(() -> !compactor.runRound() && !cluster.listBlocks(1).contains(blockId));
 
         assertThat(getTable().tombstones()).isEmpty();
@@ -53,8 +54,8 @@ class CompactionTest extends MaintenanceTestBase {
     void blockWithoutVisibleRowsIsRemoved() throws IOException {
         startCluster(1, 1);
         insertKeys(1, 4);
-        commit(transaction -> transaction.deleteRange(TABLE, new KeyRange(1, 2)));
-        commit(transaction -> transaction.deleteRange(TABLE, new KeyRange(3, 4)));
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(1, 2))));
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(3, 4))));
 
         assertThat(compactor.runRound()).isTrue();
         assertThat(getTable().getBlocks()).isEmpty();
@@ -66,7 +67,7 @@ class CompactionTest extends MaintenanceTestBase {
             long firstKey = random.nextInt(500);
             KeyRange deleted = new KeyRange(firstKey - random.nextInt(6), firstKey + random.nextInt(3));
             commit(transaction -> {
-                transaction.deleteRange(TABLE, deleted);
+                transaction.deleteRanges(TABLE, KeyRangeSet.of(deleted));
                 writeKeys(transaction, firstKey, firstKey + 9);
             });
             expectedKeys.removeIf(deleted::contains);

@@ -11,6 +11,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import java.io.IOException;
@@ -136,6 +137,7 @@ class LostReplicaTest extends MaintenanceTestBase {
     }
 
     private void assertDeletion(KeyRange range, long expectedRowCount) {
-        commit(transaction -> assertThat(transaction.deleteRange(TABLE, range)).isEqualTo(expectedRowCount));
+        commit(transaction -> assertThat(transaction.deleteRanges(TABLE, KeyRangeSet.of(range)))
+                .isEqualTo(expectedRowCount));
     }
 }

@@ -19,6 +19,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -84,7 +85,8 @@ class TransactionTest {
             KeyRange range = new KeyRange(firstKey, firstKey + random.nextInt(30));
             int previousCount = expectedRows.size();
             expectedRows.removeIf(row -> range.contains(row.key()));
-            assertThat(transaction.deleteRange(table, range)).isEqualTo(previousCount - expectedRows.size());
+            assertThat(transaction.deleteRanges(table, KeyRangeSet.of(range)))
+                    .isEqualTo(previousCount - expectedRows.size());
         } else if (choice < 29) {
             assertThat(readRows(transaction, table)).containsExactlyInAnyOrderElementsOf(expectedRows);
         } else {
@@ -141,7 +143,7 @@ class TransactionTest {
         runTransaction(
                 cluster,
                 transaction -> LongStream.range(0, 50).forEach(key -> {
-                    transaction.deleteRange(table, new KeyRange(key, key));
+                    transaction.deleteRanges(table, KeyRangeSet.of(new KeyRange(key, key)));
                     transaction.append(table, createRows(LongStream.of(key), 3));
                 }));
         assertThat(getBlockIds(cluster, table)).hasSize(2);

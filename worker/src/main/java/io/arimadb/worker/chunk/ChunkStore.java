@@ -1,6 +1,7 @@
 package io.arimadb.worker.chunk;
 
 import io.arimadb.common.BackgroundLoop;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
@@ -67,11 +68,14 @@ public final class ChunkStore implements AutoCloseable {
 
     /** Keeps the memory pool's reserve full whenever no chunk is in use, until the thread is interrupted. */
     public void maintainMemoryReserve() throws InterruptedException {
+        GuardedTask growth = new GuardedTask("memory reserve", () -> {
+            do {
+                waitUntilIdle();
+            } while (pool.growReserve());
+        });
         while (true) {
-            waitUntilIdle();
-            if (!pool.growReserve()) {
-                Thread.sleep(IDLE_DELAY);
-            }
+            growth.run();
+            Thread.sleep(IDLE_DELAY);
         }
     }
 

@@ -63,7 +63,7 @@ public final class IdentityFile {
         WorkerIdentity registered = identity.toBuilder()
                 .setClusterId(registration.getClusterId())
                 .setWorkerId(registration.getWorkerId())
-                .setDiskId(registration.getDiskId())
+                .setDiskId(registration.hasDiskId() ? registration.getDiskId() : identity.getDiskId())
                 .build();
         writeIdentity(registered, identity);
         identity = registered;
