@@ -56,7 +56,7 @@ class TimeGridTest {
                 createCase(
                         "6 hours, Monday to Friday",
                         KeyType.TIMESTAMP,
-                        i -> (weekdays.get(i / 4).toEpochDay() * 24 + i % 4 * 6) * HOUR),
+                        i -> (weekdays.get(i / 4).toEpochDay() * 24 + i % 4 * 6L) * HOUR),
                 createCase(
                         "1 day, with the clock changes of Europe", KeyType.TIMESTAMPTZ, i -> toKey(berlin.plusDays(i))),
                 createCase("7 days, with the clock changes", KeyType.TIMESTAMPTZ, i -> toKey(chicago.plusWeeks(i))),
