@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.layout;
 
+import java.util.Comparator;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.storage.Column;
@@ -21,7 +22,7 @@ public final class SeriesSchemas {
                 IntStream.range(0, schema.columns().size())
                         .filter(index -> index != valueColumnIndex && index != schema.timeColumnIndex())
                         .mapToObj(schema.columns()::get)
-                        .filter(column -> !column.type().isFloatingPoint())
+                        .sorted(Comparator.comparing(column -> column.type().isFloatingPoint()))
                         .map(Column::name)
                         .limit(MAX_LABEL_COLUMN_COUNT)
                         .toList());

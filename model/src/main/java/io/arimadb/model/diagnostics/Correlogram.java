@@ -14,6 +14,7 @@ import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hipparchus.special.Gamma;
 
 /**
@@ -74,6 +75,11 @@ public final class Correlogram {
     private static List<CorrelogramLag> buildLags(Autocovariances sample, int fittedCoefficientCount) {
         double[] autocovariances = sample.values();
         double[] partials = PartialAutocorrelations.fromAutocovariances(autocovariances);
+        // Each lag has its own pairs, so with missing readings no process may have these autocovariances.
+        IntStream.range(0, partials.length)
+                .filter(index -> !(Math.abs(partials[index]) <= 1))
+                .findFirst()
+                .ifPresent(index -> Arrays.fill(partials, index, partials.length, Double.NaN));
         List<CorrelogramLag> lags = new ArrayList<>();
         double ljungBox = 0;
         int testedCount = 0;

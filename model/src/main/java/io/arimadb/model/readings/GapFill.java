@@ -7,27 +7,46 @@ import org.jspecify.annotations.Nullable;
  * How a view fills gaps with rows. A filled row takes the key of the reading that ends its gap, and so belongs to that
  * reading's chunk.
  *
- * @param maxLength the most rows that one gap gets; a longer gap is shortened by a multiple of {@code period}
- * @param interpolates whether the rows are interpolated linearly, instead of being NaN
+ * @param period for {@link Kind#MARK}, the season whose phase a shortened gap keeps
  */
-public record GapFill(long maxLength, int period, boolean interpolates) {
-    public static final GapFill NONE = new GapFill(0, 1, true);
-    public static final GapFill INTERPOLATE = new GapFill(Long.MAX_VALUE, 1, true);
+public record GapFill(Kind kind, int period) {
+    public static final GapFill NONE = new GapFill(Kind.NONE, 1);
+    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, 1);
+    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, 1);
 
-    /** Spreads the jump across a gap over enough rows to make it harmless, and adds few. See journal/time-grid.md. */
-    public static final GapFill BRIDGE = new GapFill(16, 1, true);
+    private static final int MIN_BRIDGE_LIMIT = 16;
+    private static final int MAX_BRIDGE_LIMIT = 4096;
 
-    /** Longer than the differencing, AR and autocorrelation lags together. */
+    /** Longer than the differencing, AR and autocorrelation lags together, even without one period. */
     private static final int MAX_MARKED_LENGTH = 1 << 14;
 
-    /** Returns the fill that marks missing readings with NaN, and keeps the phase of a season. */
+    /** The rows that a gap gets. */
+    public enum Kind {
+        NONE,
+        /** One linearly interpolated row for each missing reading. */
+        INTERPOLATE,
+        /**
+         * As {@link #INTERPOLATE}, but a long gap gets only the square root of its length. The jump then adds about as much
+         * to the sum of squares as the added rows omit from it. See journal/time-grid.md.
+         */
+        BRIDGE,
+        /** One NaN for each missing reading. A gap that is longer than any lag is shortened by whole periods. */
+        MARK
+    }
+
     public static GapFill createMarking(int period) {
-        return new GapFill(MAX_MARKED_LENGTH + period, period, false);
+        return new GapFill(Kind.MARK, period);
     }
 
     /** Returns the number of rows for a gap of {@code missingCount} readings. */
     public long getLength(long missingCount) {
-        return missingCount <= maxLength ? missingCount : maxLength - Math.floorMod(maxLength - missingCount, period);
+        long limit = switch (kind) {
+            case NONE -> 0;
+            case INTERPOLATE -> missingCount;
+            case BRIDGE -> Math.clamp((long) Math.sqrt((double) missingCount), MIN_BRIDGE_LIMIT, MAX_BRIDGE_LIMIT);
+            case MARK -> MAX_MARKED_LENGTH - Math.floorMod(MAX_MARKED_LENGTH - missingCount, period);
+        };
+        return Math.min(missingCount, limit);
     }
 
     /**
@@ -39,9 +58,8 @@ public record GapFill(long maxLength, int period, boolean interpolates) {
         int[] lengths = new int[readings.count()];
         long rowCount = readings.count();
         for (int i = 0; i < lengths.length; i++) {
-            long firstKey = previous == null ? readings.keys()[0] : previous.key();
-            lengths[i] = Math.toIntExact(
-                    getLength(grid.countMissing(i == 0 ? firstKey : readings.keys()[i - 1], readings.keys()[i])));
+            long previousKey = i == 0 && previous != null ? previous.key() : readings.keys()[Math.max(0, i - 1)];
+            lengths[i] = Math.toIntExact(getLength(grid.countMissing(previousKey, readings.keys()[i])));
             rowCount += lengths[i];
         }
         long[] keys = new long[Math.toIntExact(rowCount)];
@@ -51,8 +69,9 @@ public record GapFill(long maxLength, int period, boolean interpolates) {
             double value = readings.values()[i];
             Arrays.fill(keys, row, row + lengths[i] + 1, readings.keys()[i]);
             for (int step = 1; step <= lengths[i]; step++) {
-                values[row++] =
-                        interpolates ? previousValue + (value - previousValue) * step / (lengths[i] + 1) : Double.NaN;
+                values[row++] = kind == Kind.MARK
+                        ? Double.NaN
+                        : previousValue + (value - previousValue) * step / (lengths[i] + 1);
             }
             values[row++] = value;
             previousValue = value;

@@ -6,7 +6,7 @@ import java.util.function.LongFunction;
 /**
  * What the grid inference and the messages about a series need to know of its table.
  *
- * @param labelColumns the other columns that can tell rows of one time apart: all but the floating-point ones
+ * @param labelColumns the other columns, which may tell rows of one time apart; the likeliest first
  */
 public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, List<String> labelColumns) {
     public static final SeriesColumns INTEGER_KEYS = new SeriesColumns(KeyType.INTEGER, Long::toString, List.of());

@@ -108,6 +108,19 @@ class MissingReadingsTest {
     }
 
     @Test
+    void partialAutocorrelationsEndWhereThePairsContradictEachOther() {
+        double[] values = new double[2000];
+        Random random = new Random(1);
+        Arrays.setAll(values, row -> row % 1999 != 0 && random.nextInt(10) == 0 ? MISSING : Math.sin(row / 8.0));
+
+        List<CorrelogramLag> lags = Correlogram.ofSeries(toTimedSeries(values, 1), Order.of(0, 0, 0), 50);
+
+        assertThat(lags.getLast().acf()).isBetween(0.95, 1.0);
+        assertThat(lags.getLast().pacf()).isNaN();
+        assertThat(lags).noneMatch(lag -> Math.abs(lag.pacf()) > 1);
+    }
+
+    @Test
     void aLongGapKeepsThePhaseOfTheSeason() {
         double[] values = new double[100_003];
         Arrays.setAll(values, row -> row < 70 || row == values.length - 1 ? row % 7 : MISSING);

@@ -156,12 +156,13 @@ class TimeGridTest {
 
     @Test
     void bridgesAnyGapWithFewRowsUnlessMostReadingsAreMissing() {
-        long[] keys = LongStream.concat(LongStream.of(Long.MIN_VALUE), LongStream.range(0, 100))
+        long[] keys = LongStream.concat(LongStream.of(Long.MIN_VALUE), LongStream.range(0, 5000))
                 .toArray();
         long[] officeHours =
                 LongStream.range(0, 240).filter(hour -> hour % 24 < 9).toArray();
 
-        assertThat(toSeries(keys, KeyType.INTEGER, OnGap.BRIDGE).values()).hasSize(117);
+        assertThat(LongStream.of(3, 100, 10_000).map(GapFill.BRIDGE::getLength)).containsExactly(3L, 16L, 100L);
+        assertThat(toSeries(keys, KeyType.INTEGER, OnGap.BRIDGE).values()).hasSize(5001 + 4096);
         Readings.Series sparse = toSeries(officeHours, KeyType.INTEGER, OnGap.BRIDGE);
         assertThat(sparse.values()).hasSize(90);
         assertThat(sparse.plan().warning()).contains("most readings are missing", "'consecutive'");

@@ -29,10 +29,7 @@ public final class GridMessages {
     public static GridPlacement toMessage(GridSelection selection, GapFill fill) {
         GridPlacement.Builder placement = GridPlacement.newBuilder()
                 .setGrid(toMessage(selection.grid()))
-                .setFill(GapFillMessage.newBuilder()
-                        .setMaxLength(fill.maxLength())
-                        .setPeriod(fill.period())
-                        .setInterpolates(fill.interpolates()));
+                .setFill(GapFillMessage.newBuilder().setKind(fill.kind().name()).setPeriod(fill.period()));
         Optional.ofNullable(selection.previousKey()).ifPresent(placement::setPreviousKey);
         Optional.ofNullable(selection.nextKey()).ifPresent(placement::setNextKey);
         return placement.build();
@@ -81,7 +78,7 @@ public final class GridMessages {
 
     public static GapFill toFill(GridPlacement placement) {
         GapFillMessage fill = placement.getFill();
-        return new GapFill(fill.getMaxLength(), fill.getPeriod(), fill.getInterpolates());
+        return new GapFill(GapFill.Kind.valueOf(fill.getKind()), fill.getPeriod());
     }
 
     public static GridStatistics toStatistics(GridStatisticsMessage message) {

@@ -13,6 +13,8 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that examine a series or a fitted model. */
 final class DiagnosticFunctions {
@@ -21,8 +23,8 @@ final class DiagnosticFunctions {
 
     private static final RowType<CorrelogramLag> CORRELOGRAM = new RowType<CorrelogramLag>()
             .withColumn("lag", PgType.INT4, CorrelogramLag::lag)
-            .withColumn("acf", PgType.FLOAT8, CorrelogramLag::acf)
-            .withColumn("pacf", PgType.FLOAT8, CorrelogramLag::pacf)
+            .withColumn("acf", PgType.FLOAT8, lag -> toNullable(lag.acf()))
+            .withColumn("pacf", PgType.FLOAT8, lag -> toNullable(lag.pacf()))
             .withColumn("std_error", PgType.FLOAT8, CorrelogramLag::standardError);
 
     static final SqlFunction<CorrelogramLag> ACF = new SqlFunction<>(
@@ -33,15 +35,7 @@ final class DiagnosticFunctions {
                     MAX_LAG,
                     Parameter.createOptional("differencing", PgType.TEXT)),
             CORRELOGRAM,
-            call -> call.scope()
-                    .getFits()
-                    .computeSeriesCorrelogram(
-                            SearchArguments.createRequest(
-                                    call,
-                                    call.findArgument("differencing", String.class)
-                                            .orElse("(0,0,0)")),
-                            getMaxLag(call),
-                            call.scope().getContext()::sendNotice));
+            DiagnosticFunctions::computeSeriesCorrelogram);
 
     static final SqlFunction<CorrelogramLag> RESIDUAL_ACF = new SqlFunction<>(
             "arima_residual_acf",
@@ -56,7 +50,7 @@ final class DiagnosticFunctions {
                     .withColumn("lag", PgType.INT4, CorrelogramLag::lag)
                     .withColumn("statistic", PgType.FLOAT8, CorrelogramLag::ljungBox)
                     .withColumn("degrees_of_freedom", PgType.INT4, CorrelogramLag::degreesOfFreedom)
-                    .withColumn("p_value", PgType.FLOAT8, lag -> lag.degreesOfFreedom() == 0 ? null : lag.pValue()),
+                    .withColumn("p_value", PgType.FLOAT8, lag -> toNullable(lag.pValue())),
             DiagnosticFunctions::computeResidualCorrelogram);
 
     static final SqlFunction<Root> ROOTS = new SqlFunction<>(
@@ -87,6 +81,26 @@ final class DiagnosticFunctions {
             });
 
     private DiagnosticFunctions() {}
+
+    private static List<CorrelogramLag> computeSeriesCorrelogram(FunctionCall call) {
+        String differencing = call.findArgument("differencing", String.class).orElse("(0,0,0)");
+        Consumer<String> warningListener = call.scope().getContext()::sendNotice;
+        List<CorrelogramLag> lags = call.scope()
+                .getFits()
+                .computeSeriesCorrelogram(
+                        SearchArguments.createRequest(call, differencing), getMaxLag(call), warningListener);
+        lags.stream()
+                .filter(lag -> Double.isNaN(lag.pacf()))
+                .findFirst()
+                .ifPresent(lag -> warningListener.accept("pacf is NULL from lag " + lag.lag()
+                        + " on, and unreliable just before it, because too many readings are missing; set differencing,"
+                        + " or select a part without gaps with time_from and time_to"));
+        return lags;
+    }
+
+    private static @Nullable Double toNullable(double value) {
+        return Double.isNaN(value) ? null : value;
+    }
 
     private static List<CorrelogramLag> computeResidualCorrelogram(FunctionCall call) {
         return call.scope().getFits().computeResidualCorrelogram(getFitId(call), getMaxLag(call));

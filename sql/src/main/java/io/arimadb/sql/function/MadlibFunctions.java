@@ -32,6 +32,7 @@ import io.arimadb.storage.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** MADlib's ARIMA interface. Its output tables are ordinary tables; the hidden key of a model table is the fit id. */
 final class MadlibFunctions {
@@ -72,6 +73,7 @@ final class MadlibFunctions {
         if (fit.result() == null) {
             throw new ArimadbException(requireNonNull(fit.errorCode()), requireNonNull(fit.error()));
         }
+        Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendNotice);
         FittedModel model = fit.result().model();
         writeFitTable(transaction, modelTable, createModelColumns(model), fit);
         writeFitTable(

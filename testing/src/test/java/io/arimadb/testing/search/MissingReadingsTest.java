@@ -130,8 +130,8 @@ class MissingReadingsTest {
     @Test
     void aFailedSearchWarnsOnceEvenIfNoRowIsSelected() throws Exception {
         try (var session = openSession("missing_zones")) {
-            session.execute("CREATE TABLE %s (ts bigint, zone text, value double precision)");
-            session.execute("INSERT INTO %s SELECT i / 2, 'z' || i % 2, sin(i) FROM generate_series(0, 99) AS s(i)");
+            session.execute("CREATE TABLE %s (ts bigint, zone double precision, value double precision)");
+            session.execute("INSERT INTO %s SELECT i / 2, i % 2, sin(i) FROM generate_series(0, 99) AS s(i)");
 
             Result result =
                     query(session, "SELECT model FROM arima_fit('%s', 'value', '(0..3,1,0..2)') WHERE rank = 1");
