@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.layout;
 
-import java.util.Comparator;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /** Describes a table to the model module, which does not know the storage types. */

@@ -4,10 +4,16 @@ import com.google.common.math.IntMath;
 import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import org.jtransforms.fft.DoubleFFT_1D;
+import org.visnow.jlargearrays.ConcurrencyUtils;
 
 /** Sums over the pairs of rows at each lag in which neither value is NaN, by overlap-save FFT. */
 final class CrossProducts {
     private static final int MIN_TRANSFORM_LENGTH = 1024;
+
+    static {
+        // A task has one thread of the worker, and the library would start its own for long transforms.
+        ConcurrencyUtils.setNumberOfThreads(1);
+    }
 
     private CrossProducts() {}
 
