@@ -82,6 +82,19 @@ The goal was not reached under these conditions. Three stages are serial, and ea
 file, the client's main thread (start-up and sending), and the server's session thread. That bounds one stream at about
 2e7 rows/s; more needs several streams in one transaction.
 
+The checks above first raised the client's CPU time for 1e7 rows by a quarter to a half, spread over many small costs. Three
+changes recovered it: recognizing `2024-01-31 13:30:00` by a few characters, and caching the last date and the UTC offset
+for each part. They were measured only together, on a machine with a load average above 30, three alternating runs each:
+
+| | Without the checks | With them |
+|---|---|---|
+| Local times, encoder CPU per row | 203, 204, 194 ns | 168, 205, 184 ns |
+| Times with offsets, encoder CPU per row | 203, 194, 208 ns | 196, 213, 192 ns |
+| `--time-zone`, client CPU for 1e7 rows | 15.4, 13.6, 15.7 s | 12.2, 10.9, 12.2 s |
+| `--period-column`, client CPU for 1e7 rows | 12.6, 18.8, 11.0 s | 10.3, 8.3, 8.3 s |
+| Local times, client CPU for 1e7 rows | 8.5, 8.9, 9.1 s | 8.3, 11.1, 10.1 s |
+| Times with offsets, client CPU for 1e7 rows | 9.1, 9.6, 10.7 s | 11.6, 11.4, 14.1 s |
+
 Tried without gain, and removed:
 
 | Change | Before | After |

@@ -87,12 +87,15 @@ final class KeyParser {
         LoadOptions options = file.options();
         long periodCount = day.periodCount;
         if (periodIndex < 0 || periodIndex >= periodCount) {
-            String hint = periodIndex == -1 && options.firstPeriod == 1
-                    ? "(for periods counted from 0, pass --first-period 0)"
-                    : options.timeZone == null
-                            ? "(for days with a clock change, pass --time-zone)"
-                            : "in " + options.timeZone
-                                    + " (if the file ignores clock changes, pass its fixed offset, such as --time-zone=-05:00)";
+            String hint;
+            if (periodIndex == -1 && options.firstPeriod == 1) {
+                hint = "(for periods counted from 0, pass --first-period 0)";
+            } else if (options.timeZone == null) {
+                hint = "(for days with a clock change, pass --time-zone)";
+            } else {
+                hint = "in %s (if the file ignores clock changes, pass --time-zone=%s)"
+                        .formatted(options.timeZone, options.timeZone.getRules().getStandardOffset(day.start));
+            }
             throw new InvalidInputException(
                     "%s has the periods %d to %d %s",
                     day.date, options.firstPeriod, options.firstPeriod + periodCount - 1, hint);

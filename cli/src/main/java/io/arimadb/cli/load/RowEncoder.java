@@ -1,6 +1,5 @@
 package io.arimadb.cli.load;
 
-import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,7 +8,6 @@ import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DecimalSeparator;
-import io.arimadb.cli.load.text.Quantities;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
@@ -21,7 +19,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +141,10 @@ final class RowEncoder {
             try {
                 encodeCell(cell, field, part.rows);
             } catch (ArimadbException e) {
-                throw file.createCellError(row, field.source, e.getMessage() + getAdvice(cell, field));
+                throw file.createCellError(
+                        row,
+                        field.source,
+                        e.getMessage() + CellAdvice.formatAdvice(file, field.source, field.type, cell));
             }
         }
     }
@@ -209,29 +209,6 @@ final class RowEncoder {
         } else {
             buffer.writeLong(field.type, parseInteger(cell, field.pgType));
         }
-    }
-
-    /** Names the options that make an invalid {@code cell} loadable. --null is not one for a cell with a reading. */
-    private String getAdvice(String cell, Field field) {
-        String name = file.columnNames().get(field.source);
-        Optional<String> unit = Quantities.findUnit(cell).filter(_ -> field.type.isNumeric());
-        Optional<String> periodAdvice = TimeColumnCheck.findPeriodAdvice(name, cell);
-        List<String> advice = new ArrayList<>();
-        if (unit.isPresent() && file.units().containsKey(field.source)) {
-            return "; its unit differs from " + file.units().get(field.source) + ", so convert the column to one unit";
-        } else if (periodAdvice.isPresent()) {
-            advice.add("if the column numbers the periods of each date, pass " + periodAdvice.get());
-        } else if (unit.isPresent()) {
-            advice.add("to remove the unit, pass " + formatOption("--unit", name + "=" + unit.get()));
-        } else if (cell.chars().noneMatch(Character::isDigit) || cell.startsWith("#")) {
-            advice.add("if this marks a missing value, pass " + formatOption("--null", cell));
-        }
-        if (field.type.isNumeric() && cell.matches("\\(\\d.*\\)|\\d.*-")) {
-            advice.add("write a negative number with a leading minus sign");
-        } else if (file.isNewTable() && !DecimalSeparator.isNumber(cell)) {
-            advice.add("if the column holds text, pass " + formatOption("--column-type", name + "=text"));
-        }
-        return advice.isEmpty() ? "" : "; " + String.join("; ", advice);
     }
 
     /** Accepts 12.0 and 1e+05, as pandas and R write integers. */

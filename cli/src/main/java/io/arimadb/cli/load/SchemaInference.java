@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 final class SchemaInference {
     private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
     private static final Pattern CALENDAR_NAME =
-            Pattern.compile(".*(date|datum|day|week|month).*", Pattern.CASE_INSENSITIVE);
+            Pattern.compile(".*(date|datum|day|week|month)s?", Pattern.CASE_INSENSITIVE);
 
     private final SourceFile file;
     private final List<List<String>> samples = new ArrayList<>();

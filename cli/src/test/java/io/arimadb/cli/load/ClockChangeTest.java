@@ -164,6 +164,17 @@ class ClockChangeTest {
         loaded.assertIsSeries(firstTime, 60, date.equals("2024-11-03") ? 25 : 23);
     }
 
+    @Test
+    void advisesStandardOffsetForDaysOfEqualLength() throws Exception {
+        String hours = IntStream.rangeClosed(1, 24).mapToObj(Integer::toString).collect(joining(" "));
+        loadWithAdvice(
+                        writeTimes("Date,Hour,v", "2024-10-06,", hours),
+                        "--time-zone=Australia/Sydney",
+                        "--period-column=Hour",
+                        "--period-minutes=60")
+                .assertIsSeries("2024-10-05T14:00", 60, 24);
+    }
+
     private Path writeTimes(String prefix, String times) throws IOException {
         return writeTimes("time,v", prefix, times);
     }

@@ -142,6 +142,13 @@ class TimeLayoutTest {
         assertThat(loaded.getNotice("using these integers")).contains("--time-column");
     }
 
+    @Test
+    void neverTakesReadingsForSerialDates() throws Exception {
+        assertThat(loadIntoNewTable(writeFile("step,day_ahead_mw\n1,31000\n2,30500\n"))
+                        .rows())
+                .containsExactly("1|31000", "2|30500");
+    }
+
     private Path writeSeries(String header, String rowFormat, int stepMinutes) throws IOException {
         return writeSeries(header, rowFormat, stepMinutes, index -> index);
     }
