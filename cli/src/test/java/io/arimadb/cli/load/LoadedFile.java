@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /** The schema and the rows that {@code load} would send for one file. Values are formatted as PostgreSQL does. */
 record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
     private static final Pattern OPTION =
-            Pattern.compile(" ?(?<name>--[a-z-]+)([ =](?!--|or )('(?<quoted>[^']*)'|(?<plain>[^ ;]*[^ ;.])))?");
+            Pattern.compile(" ?(?<name>--[a-z-]+)([ =](?!--|or )('(?<quoted>[^']*)'|(?<plain>[^ ;]*[^ ;.)])))?");
 
     static LoadedFile loadIntoNewTable(Path path, String... arguments) throws Exception {
         return loadIntoTable(null, path, arguments);
