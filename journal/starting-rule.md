@@ -18,12 +18,44 @@ The greedy list was chosen and scored on the same fits, so its figures are optim
 The guess was that real AR roots of both signs would cover most cases. Instead every useful start has a strongly negative
 second AR partial autocorrelation. Orders with long lags use three starts, because each evaluation takes milliseconds.
 
-**The same minimum for any chunking.** The summary's rounding depends on the chunking. Three measures keep it out of the result.
+## The same minimum for any chunking
 
-- A series of at most four rows per lag is read whole, so its start is bit-identical.
-- If the energy of the series exceeds the SSE by a large factor (1e4 to 1e8, by row count), rounding could decide between
-  minima, and the fit starts from zero. This threshold comes from an error estimate, not from a measured failure.
-- A start at the summary's limit is rounded to a grid. Before that, `(0,0,2)` on a twice-integrated series of 3e4 rows began
-  2e-6 apart in the sequential and the chunked fit, and ended 31 steps later in different minima.
+**First design, released in 7ab38b9.** The summary's rounding depended on the chunking. A start at the summary's limit was
+rounded to a grid, and a series whose energy dwarfed its SSE started from zero. About 10,000 pairs showed no difference, but
+they had p and q up to 3. With orders up to (5,2,5), 15 of 19,818 fits were wrong: a run along a flat valley amplifies
+1e-16 until it ends in another minimum, and no grid removes that.
 
-None of this is a proof. About 10,000 sequential and chunked pairs from 25 to 2e7 rows showed no other difference above 1e-6.
+| Option | Verdict |
+|---|---|
+| Exact integer products, which add in any order | Rejected without building. An FFT in doubles is exact only for 16-bit values, and feeders differ in scale by 1e2 |
+| Tiles at multiples of the row index | Rejected. They straddle workers, and one late reading shifts them all |
+| **Tiles from the keys: the default layout's chunks** | Chosen. The sequential fit cuts the same tiles and merges along the same tree. Another `chunk_rows` pays for a second layout |
+
+A bit-identical start is not enough by itself: where the summary stops at its limit, 20 to 40 steps on the rows follow, and
+those depend on the chunking again. So that path is part of the start too, and runs on the tiles. An error estimate to decide
+when was dropped for a simpler rule. A fit tries two steps on its own rows, and takes the tiles if they do not converge.
+Two fits that disagree about that are both next to one strict minimum, so they still end together. With the default layout the
+tiles are the fit's own chunks, and nothing runs twice.
+
+## Nested orders
+
+On AEP_hourly, (4,1,5) ended 3,720 log-likelihood units below (4,1,4). Orders with a smaller q have the same conditioning
+rows, so their minimum is a point of the larger order, and starting there bounds the result. Orders with a smaller p are only
+hints: on over-differenced series one more conditioning row moves SSE by hundreds of units.
+
+`(0..5,0..2,1..5)` on vic_elec, AEP_hourly, taylor, Great Britain 2024 and two series of 3e6 rows spliced from windows of
+real load: 540 fits. The count is of fits more than 10 units below the best of all variants run together.
+
+| Starts besides the chain in q | Fits | Largest loss |
+|---|---|---|
+| 8 fixed points | 22 | 36,405 |
+| Smaller p, zero | 121 | 255,558 |
+| Smaller p, 2 fixed points | 63 | 98,618 |
+| Smaller p, 4 fixed points | 34 | 38,451 |
+| Smaller p, 8 fixed points | 6 | 16,892 |
+
+The guess was that the lattice of nested orders would make the fixed points unnecessary. It does not: a complex AR and MA pair
+enters two terms at a time. Refining every order of the lattice also built long summaries and ran passes for orders that
+nobody had asked for (1,342 passes against 359 on white noise). So the lattice only explores, on the first level, and just
+the chain in q is refined. In a second comparison that left 8 such fits, against 18 without the smaller p. All 72 orders of
+`(0..5,0..2,0..3)` take about 0.3 s on one core of a loaded machine.

@@ -1,6 +1,14 @@
 package io.arimadb.model;
 
+import static com.google.common.base.Verify.verify;
+
 import io.arimadb.model.Order.Factor;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.ejml.data.DMatrixRMaj;
+import org.ejml.dense.row.factory.DecompositionFactory_DDRM;
+import org.ejml.interfaces.decomposition.EigenDecomposition_F64;
+import org.hipparchus.complex.Complex;
 
 /** Expands the factors of an order into dense polynomials in the backshift operator. Element {@code i} is lag {@code i}. */
 public final class LagPolynomials {
@@ -50,6 +58,27 @@ public final class LagPolynomials {
             }
         }
         return product;
+    }
+
+    /** Returns the inverse roots of {@code 1 + coefficients[0] z + ...}: the eigenvalues of its companion matrix. */
+    public static List<Complex> findInverseRoots(double[] coefficients) {
+        int degree = coefficients.length;
+        if (degree <= 1) {
+            return degree == 0 ? List.of() : List.of(new Complex(-coefficients[0]));
+        }
+        DMatrixRMaj companion = new DMatrixRMaj(degree, degree);
+        for (int i = 0; i < degree; i++) {
+            companion.set(0, i, -coefficients[i]);
+            if (i > 0) {
+                companion.set(i, i - 1, 1);
+            }
+        }
+        EigenDecomposition_F64<DMatrixRMaj> decomposition = DecompositionFactory_DDRM.eig(degree, false, false);
+        verify(decomposition.decompose(companion), "eigendecomposition of a companion matrix failed");
+        return IntStream.range(0, degree)
+                .mapToObj(decomposition::getEigenvalue)
+                .map(eigenvalue -> new Complex(eigenvalue.real, eigenvalue.imaginary))
+                .toList();
     }
 
     private static double[] createFactor(double[] coefficients, int offset, int degree, int period, int sign) {

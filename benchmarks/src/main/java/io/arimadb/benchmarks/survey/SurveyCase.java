@@ -1,6 +1,10 @@
 package io.arimadb.benchmarks.survey;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -11,12 +15,14 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.series.CanonicalTiles;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,16 +64,21 @@ record SurveyCase(
     void run(SurveyReport report) {
         List<LocalSeries> layouts =
                 chunkRowCounts.stream().map(this::createLayout).toList();
+        MemorySegment rows = MemorySegment.ofArray(values);
+        LocalSeries tiles = LocalSeries.ofTiles(rows, CanonicalTiles.countConsecutiveRows(values.length));
+        Map<LocalSeries, Estimator> estimators =
+                Maps.toMap(Iterables.concat(List.of(tiles), layouts), _ -> new Estimator(options));
         List<FittedModel> models = new ArrayList<>();
         for (Order order : OrderList.parse(orders)) {
             Outcome sequential =
-                    Outcome.of(() -> Estimator.fitSequential(MemorySegment.ofArray(values), order, options));
+                    Outcome.of(() -> requireNonNull(estimators.get(tiles)).fitOrderSequentially(rows, tiles, order));
             recordFit(report, order, sequential);
             if (sequential.model != null) {
                 models.add(sequential.model);
             }
             for (LocalSeries layout : layouts) {
-                Outcome chunked = Outcome.of(() -> Estimator.fit(layout, order, options, FitListener.NONE));
+                Outcome chunked = Outcome.of(
+                        () -> requireNonNull(estimators.get(layout)).fitOrder(layout, order, FitListener.NONE));
                 comparePair(report, order, sequential, chunked, layout.getChunkRowCount(0));
             }
         }

@@ -2,6 +2,7 @@ package io.arimadb.cli.fit;
 
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.cli.fit.SeriesReader.SortedColumn;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.fit.FitResult;
 import io.arimadb.coordinator.fit.FitRow;
@@ -16,6 +17,8 @@ import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.SeriesPlan;
+import io.arimadb.model.series.LocalSeries;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.sql.view.FitColumns;
@@ -45,11 +48,13 @@ final class SequentialSearch {
             @Nullable ArimadbException failure,
             Instant finishedAt) {}
 
+    private record Series(MemorySegment values, LocalSeries tiles, SeriesPlan plan, Estimator estimator) {}
+
     private final SearchRequest request;
     private final ColumnType timeType;
     private final SeriesColumns columns;
     private final Instant submittedAt = Instant.now();
-    private final Map<SeriesKey, Readings.Series> seriesByKey = new HashMap<>();
+    private final Map<SeriesKey, Series> seriesByKey = new HashMap<>();
 
     private SequentialSearch(SearchRequest request, TableSchema schema) {
         this.request = request;
@@ -62,9 +67,9 @@ final class SequentialSearch {
     static ResultTable run(Client client, TableSchema schema, SearchRequest request) throws SQLException, IOException {
         List<Order> orders = OrderList.parse(request.orders());
         SequentialSearch search = new SequentialSearch(request, schema);
-        Readings readings = SeriesReader.readSortedReadings(client, schema, request);
+        SortedColumn column = SeriesReader.readSortedColumn(client, schema, request);
         List<Outcome> outcomes =
-                orders.stream().map(order -> search.fitOrder(readings, order)).toList();
+                orders.stream().map(order -> search.fitOrder(column, order)).toList();
         List<FitResult> ranking = outcomes.stream()
                 .map(Outcome::result)
                 .filter(Objects::nonNull)
@@ -75,12 +80,19 @@ final class SequentialSearch {
                 .toList());
     }
 
-    private Outcome fitOrder(Readings readings, Order order) {
+    private Series createSeries(SortedColumn column, SeriesKey key) {
+        Readings.Series series = column.readings().toSeries(key.toRowOptions(), columns);
+        MemorySegment values = MemorySegment.ofArray(series.values());
+        int[] tileRowCounts = column.tiles().countRows(row -> series.keys()[(int) row], series.keys().length);
+        return new Series(
+                values, LocalSeries.ofTiles(values, tileRowCounts), series.plan(), new Estimator(request.fitOptions()));
+    }
+
+    private Outcome fitOrder(SortedColumn column, Order order) {
         try {
-            Readings.Series series = seriesByKey.computeIfAbsent(
-                    request.series().resolveFor(order), key -> readings.toSeries(key.toRowOptions(), columns));
-            FittedModel model =
-                    Estimator.fitSequential(MemorySegment.ofArray(series.values()), order, request.fitOptions());
+            Series series =
+                    seriesByKey.computeIfAbsent(request.series().resolveFor(order), key -> createSeries(column, key));
+            FittedModel model = series.estimator().fitOrderSequentially(series.values(), series.tiles(), order);
             return new Outcome(
                     order,
                     new FitResult(series.plan().adjustRowCount(model), FittedRows.of(series.plan()), null, 1, 0),

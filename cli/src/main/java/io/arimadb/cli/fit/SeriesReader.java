@@ -6,6 +6,7 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.series.CanonicalTiles;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -16,6 +17,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.postgresql.copy.PGCopyInputStream;
 
 /** Reads a series from the cluster by binary COPY, and sorts it in this process's memory. */
@@ -26,12 +29,16 @@ final class SeriesReader {
     private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
     private static final int COPY_HEADER_BYTES = 19;
 
+    /** The readings of a column, and the tiles of its table, whose rows with a NULL value count too. */
+    record SortedColumn(Readings readings, CanonicalTiles tiles) {}
+
     private SeriesReader() {}
 
-    static Readings readSortedReadings(Client client, TableSchema schema, SearchRequest request)
+    static SortedColumn readSortedColumn(Client client, TableSchema schema, SearchRequest request)
             throws SQLException, IOException {
         KeyValueBuffer pairs = new KeyValueBuffer();
         pairs.reserve(countRows(client, request.series().tableName()));
+        LongStream.Builder tableKeys = LongStream.builder();
         Column time = schema.getTimeColumn();
         Column value =
                 schema.columns().get(schema.getColumnIndex(request.series().valueColumn()));
@@ -45,6 +52,7 @@ final class SeriesReader {
             input.skipNBytes(COPY_HEADER_BYTES);
             while (input.readShort() > 0) {
                 long key = toKey(readInteger(input, input.readInt()), time.type());
+                tableKeys.add(key);
                 int valueLength = input.readInt();
                 if (valueLength >= 0) {
                     pairs.append(key, toValue(readInteger(input, valueLength), value.type()));
@@ -53,7 +61,11 @@ final class SeriesReader {
             input.transferTo(OutputStream.nullOutputStream());
         }
         new KeyValueSorter().sort(pairs);
-        return new Readings(pairs.getKeys(), pairs.getValues(), pairs.size());
+        long[] keys = tableKeys.build().toArray();
+        Arrays.parallelSort(keys);
+        return new SortedColumn(
+                new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()),
+                CanonicalTiles.of(row -> keys[(int) row], keys.length));
     }
 
     private static int countRows(Client client, String table) throws SQLException {

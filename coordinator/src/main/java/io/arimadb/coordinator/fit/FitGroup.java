@@ -3,6 +3,7 @@ package io.arimadb.coordinator.fit;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.model.Estimator;
 import io.arimadb.model.FitOptions;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -23,7 +24,7 @@ final class FitGroup {
     private static final int MAX_THREAD_COUNT = 32;
 
     private final List<RunningFit> fits;
-    private final FitOptions options;
+    private final Estimator estimator;
     private final Consumer<FitOutcome> outcomeListener;
     private final Queue<RunningFit> unstartedFits;
     private final AtomicInteger unfinishedCount;
@@ -33,7 +34,7 @@ final class FitGroup {
 
     FitGroup(List<RunningFit> fits, FitOptions options, Consumer<FitOutcome> outcomeListener) {
         this.fits = fits;
-        this.options = options;
+        estimator = new Estimator(options);
         this.outcomeListener = outcomeListener;
         unstartedFits = new ConcurrentLinkedQueue<>(fits);
         unfinishedCount = new AtomicInteger(fits.size());
@@ -79,7 +80,7 @@ final class FitGroup {
             try (handle) {
                 finishUnstartedFits(fit -> {
                     currentFit.set(fit);
-                    return fit.fitModel(handle, options);
+                    return fit.fitModel(handle, estimator);
                 });
             }
         };

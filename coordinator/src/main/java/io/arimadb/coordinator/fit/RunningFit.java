@@ -7,7 +7,6 @@ import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
-import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Forecaster;
@@ -47,10 +46,10 @@ final class RunningFit implements FitListener {
         return order;
     }
 
-    FitOutcome fitModel(TableSeries series, FitOptions options) {
+    FitOutcome fitModel(TableSeries series, Estimator estimator) {
         try {
             phase = "fitting";
-            FittedModel model = series.getPlan().adjustRowCount(Estimator.fit(series, order, options, this));
+            FittedModel model = series.getPlan().adjustRowCount(estimator.fitOrder(series, order, this));
             FitResult result = new FitResult(
                     model,
                     FittedRows.of(series.getPlan()),

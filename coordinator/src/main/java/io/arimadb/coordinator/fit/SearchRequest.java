@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.series.CanonicalTiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ public record SearchRequest(
         @Nullable String requestId,
         long chunkRows,
         FitOptions fitOptions) {
-    public static final int DEFAULT_CHUNK_ROWS = 1 << 20;
+    public static final int DEFAULT_CHUNK_ROWS = CanonicalTiles.MAX_ROW_COUNT;
     public static final int MAX_CHUNK_ROWS = Integer.MAX_VALUE;
     public static final int MAX_REQUEST_ID_LENGTH = 256;
 

@@ -14,6 +14,7 @@ import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.model.series.CanonicalTiles;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkLimits;
@@ -68,6 +69,9 @@ public final class SeriesProvider implements SeriesSource {
                         PassRunner runner = new PassRunner(dispatcher, context, sequence, cluster.epoch());
                         return new DistributedSeries.Shared(runner, new PassBatcher(runner, passDuration), statistics);
                     },
+                    request.chunkRows() == CanonicalTiles.MAX_ROW_COUNT
+                            ? null
+                            : () -> open(request.withChunkRows(CanonicalTiles.MAX_ROW_COUNT)),
                     () -> registry.releaseChunks(chunks));
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);

@@ -29,6 +29,10 @@ public record SeriesRequest(
         return snapshot.schema().getColumnIndex(key.valueColumn());
     }
 
+    SeriesRequest withChunkRows(int rowCount) {
+        return new SeriesRequest(snapshot, key, modelGrid, rowCount, owner, waitTimeout, phaseListener);
+    }
+
     public RowOptions rowOptions() {
         return key.toRowOptions();
     }

@@ -133,6 +133,11 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
+        public ChunkedSeries getCanonical() {
+            return rows.getCanonical();
+        }
+
+        @Override
         public double[] readValues(long firstRowIndex, int count) {
             return rows.readValues(firstRowIndex, count);
         }

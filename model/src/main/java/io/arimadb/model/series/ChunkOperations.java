@@ -4,6 +4,7 @@ import io.arimadb.model.diagnostics.GapProducts;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.ChunkEvaluation;
 import io.arimadb.model.kernel.KernelKind;
+import io.arimadb.model.summary.EnergyTask;
 import io.arimadb.model.summary.ResidualTasks;
 import io.arimadb.model.summary.SummaryTask;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ public final class ChunkOperations {
     /** Sums the lagged products of a chunk whose missing readings are NaN. */
     public static final int GAP_PRODUCTS = 31;
 
+    /** Outputs the response of filters with real roots near 1. */
+    public static final int FILTER_ENERGIES = 20;
+
     private ChunkOperations() {}
 
     /** Returns one result per element of {@code inputs}, computed on the calling thread. */
@@ -54,6 +58,7 @@ public final class ChunkOperations {
         return switch (operation) {
             case RESIDUALS -> new TaskResult(new double[0], List.of(ChunkEvaluation.computeResiduals(values, input)));
             case SUMMARIZE -> SummaryTask.execute(values, input);
+            case FILTER_ENERGIES -> EnergyTask.execute(values, input);
             case RESIDUAL_RANGE -> ResidualTasks.executeRange(values, input);
             case RESIDUAL_SUMMARY -> ResidualTasks.executeSummary(values, input);
             case GAP_RESIDUALS -> GapResiduals.execute(values, input);

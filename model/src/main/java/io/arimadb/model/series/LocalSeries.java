@@ -1,31 +1,54 @@
 package io.arimadb.model.series;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import com.google.common.base.Suppliers;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.Memo;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** A series whose chunks are in this process. Tasks run on the common fork-join pool. */
+/** A series whose values are in this process. Tasks run on the common fork-join pool. */
 public final class LocalSeries implements ChunkedSeries {
-    private final List<ChunkValues> chunks;
+    private final ValueReader reader;
+    private final IntFunction<ChunkValues> chunks;
     private final long[] firstRowIndexes;
-    private final Map<Object, Supplier<?>> memoized = new ConcurrentHashMap<>();
+    private final Supplier<LocalSeries> canonical;
+    private final Map<Object, Memo<Object>> memoized = new ConcurrentHashMap<>();
 
+    private interface ValueReader {
+        double[] readValues(long firstRowIndex, int count);
+    }
+
+    /** Creates a series whose keys are consecutive from 0. */
     public LocalSeries(List<ChunkValues> chunks) {
-        this.chunks = List.copyOf(chunks);
-        firstRowIndexes = new long[chunks.size() + 1];
-        for (int i = 0; i < chunks.size(); i++) {
-            checkArgument(chunks.get(i).getRowCount() > 0, "chunk %s is empty", i);
-            firstRowIndexes[i + 1] = firstRowIndexes[i] + chunks.get(i).getRowCount();
-        }
+        int[] rowCounts = chunks.stream().mapToInt(ChunkValues::getRowCount).toArray();
+        this.chunks = List.copyOf(chunks)::get;
+        reader = this::readFromChunks;
+        firstRowIndexes = accumulateRowCounts(rowCounts);
+        int[] tileRowCounts = CanonicalTiles.countConsecutiveRows(firstRowIndexes[rowCounts.length]);
+        canonical = Suppliers.memoize(
+                () -> Arrays.equals(rowCounts, tileRowCounts) ? this : new LocalSeries(reader, tileRowCounts));
+    }
+
+    /** Interleaves a chunk each time that a task reads it, so that the values are not held twice. */
+    private LocalSeries(ValueReader reader, int[] tileRowCounts) {
+        this.reader = reader;
+        firstRowIndexes = accumulateRowCounts(tileRowCounts);
+        chunks = index -> ChunkValues.write(
+                reader.readValues(firstRowIndexes[index], tileRowCounts[index]),
+                tileRowCounts[index],
+                MemorySegment.ofArray(new double[tileRowCounts[index]]));
+        canonical = () -> this;
     }
 
     /** Copies {@code values} into {@code chunkCount} chunks whose row counts differ by at most one. */
@@ -39,49 +62,65 @@ public final class LocalSeries implements ChunkedSeries {
         return new LocalSeries(chunks);
     }
 
+    /** Views {@code values}, consecutive doubles in native byte order, as tiles from {@link CanonicalTiles}. */
+    public static LocalSeries ofTiles(MemorySegment values, int[] tileRowCounts) {
+        return new LocalSeries(
+                (firstRowIndex, count) -> values.asSlice(firstRowIndex * Double.BYTES, (long) count * Double.BYTES)
+                        .toArray(JAVA_DOUBLE_UNALIGNED),
+                tileRowCounts);
+    }
+
     @Override
     public long getRowCount() {
-        return firstRowIndexes[chunks.size()];
+        return firstRowIndexes[getChunkCount()];
     }
 
     @Override
     public int getChunkCount() {
-        return chunks.size();
+        return firstRowIndexes.length - 1;
     }
 
     @Override
     public int getChunkRowCount(int chunkIndex) {
-        return chunks.get(chunkIndex).getRowCount();
+        return (int) (firstRowIndexes[chunkIndex + 1] - firstRowIndexes[chunkIndex]);
     }
 
     @Override
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
         Blocking.checkInterrupted();
-        return mergeResults(IntStream.range(0, chunks.size())
+        return mergeResults(IntStream.range(0, getChunkCount())
                 .parallel()
                 .mapToObj(i -> runOnChunk(task, i, chunkInputs.isEmpty() ? new double[0] : chunkInputs.get(i)))
                 .toList());
     }
 
     @Override
+    public ChunkedSeries getCanonical() {
+        return canonical.get();
+    }
+
+    @Override
     public double[] readValues(long firstRowIndex, int count) {
         Objects.checkFromIndexSize(firstRowIndex, count, getRowCount());
+        return reader.readValues(firstRowIndex, count);
+    }
+
+    @Override
+    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+        return type.cast(memoized.computeIfAbsent(key, _ -> new Memo<>()).get(computation));
+    }
+
+    private double[] readFromChunks(long firstRowIndex, int count) {
         double[] values = new double[count];
         int searchResult = Arrays.binarySearch(firstRowIndexes, firstRowIndex);
         int chunkIndex = searchResult >= 0 ? searchResult : -searchResult - 2;
         for (int copiedCount = 0; copiedCount < count; chunkIndex++) {
             int firstIndex = (int) (firstRowIndex + copiedCount - firstRowIndexes[chunkIndex]);
             int length = Math.min(count - copiedCount, getChunkRowCount(chunkIndex) - firstIndex);
-            System.arraycopy(chunks.get(chunkIndex).readValues(firstIndex, length), 0, values, copiedCount, length);
+            System.arraycopy(chunks.apply(chunkIndex).readValues(firstIndex, length), 0, values, copiedCount, length);
             copiedCount += length;
         }
         return values;
-    }
-
-    @Override
-    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
-        return type.cast(memoized.computeIfAbsent(key, _ -> Suppliers.memoize(computation::get))
-                .get());
     }
 
     private TaskResult runOnChunk(ChunkTask task, int chunkIndex, double[] chunkInput) {
@@ -89,14 +128,24 @@ public final class LocalSeries implements ChunkedSeries {
         int historyLength = (int) Math.min(task.historyLength(), firstRowIndex);
         double[] history = readValues(firstRowIndex - historyLength, historyLength);
         TaskInput input = new TaskInput(task, firstRowIndex, history, chunkInput);
-        return ChunkOperations.execute(chunks.get(chunkIndex), List.of(input)).getFirst();
+        return ChunkOperations.execute(chunks.apply(chunkIndex), List.of(input)).getFirst();
     }
 
+    /** Follows the cluster's merge tree, whose nodes are aligned powers of two, so that the sums have the same bits. */
     private static TaskResult mergeResults(List<TaskResult> results) {
         if (results.size() == 1) {
             return results.getFirst();
         }
-        int middle = results.size() / 2;
+        int middle = Integer.highestOneBit(results.size() - 1);
         return mergeResults(results.subList(0, middle)).merge(mergeResults(results.subList(middle, results.size())));
+    }
+
+    private static long[] accumulateRowCounts(int[] rowCounts) {
+        long[] firstRowIndexes = new long[rowCounts.length + 1];
+        for (int i = 0; i < rowCounts.length; i++) {
+            checkArgument(rowCounts[i] > 0, "chunk %s is empty", i);
+            firstRowIndexes[i + 1] = firstRowIndexes[i] + rowCounts[i];
+        }
+        return firstRowIndexes;
     }
 }

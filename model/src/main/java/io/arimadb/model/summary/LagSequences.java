@@ -1,11 +1,11 @@
 package io.arimadb.model.summary;
 
 /** Operations on finite sequences that are indexed by lag and are zero outside their array. */
-final class LagSequences {
+public final class LagSequences {
     private LagSequences() {}
 
     /** Four partial sums hide the latency of the addition. */
-    static double dot(double[] left, int leftOffset, double[] right, int rightOffset, int count) {
+    public static double dot(double[] left, int leftOffset, double[] right, int rightOffset, int count) {
         double sum0 = 0;
         double sum1 = 0;
         double sum2 = 0;
@@ -23,7 +23,7 @@ final class LagSequences {
         return (sum0 + sum1) + (sum2 + sum3);
     }
 
-    static double sum(double[] values, int start, int end) {
+    public static double sum(double[] values, int start, int end) {
         double sum = 0;
         for (int i = start; i < end; i++) {
             sum += values[i];
@@ -32,12 +32,12 @@ final class LagSequences {
     }
 
     /** Returns {@code sum left[k - shift] right[k]} for sequences of equal length. */
-    static double dotShifted(double[] left, int shift, double[] right) {
+    public static double dotShifted(double[] left, int shift, double[] right) {
         return dot(left, Math.max(-shift, 0), right, Math.max(shift, 0), left.length - Math.abs(shift));
     }
 
     /** Applies the recursive filter {@code 1 / (1 + theta[0] B^period + theta[1] B^(2 period) + ...)}. */
-    static double[] filterRecursively(double[] sequence, double[] theta, int period) {
+    public static double[] filterRecursively(double[] sequence, double[] theta, int period) {
         double[] result = new double[sequence.length];
         for (int k = 0; k < result.length; k++) {
             double value = sequence[k];
@@ -51,7 +51,7 @@ final class LagSequences {
         return result;
     }
 
-    static double[] reverse(double[] sequence) {
+    public static double[] reverse(double[] sequence) {
         double[] result = new double[sequence.length];
         for (int k = 0; k < result.length; k++) {
             result[k] = sequence[result.length - 1 - k];
@@ -60,7 +60,7 @@ final class LagSequences {
     }
 
     /** Returns the even sequence, with lag 0 in the middle, whose non-negative lags are {@code oneSided}. */
-    static double[] mirror(double[] oneSided) {
+    public static double[] mirror(double[] oneSided) {
         int center = oneSided.length - 1;
         double[] result = new double[2 * center + 1];
         for (int lag = 0; lag <= center; lag++) {
@@ -71,7 +71,7 @@ final class LagSequences {
     }
 
     /** Adds {@code factor source[k - shift]} to each {@code target[k]}. */
-    static void addShifted(double[] source, int shift, double factor, double[] target) {
+    public static void addShifted(double[] source, int shift, double factor, double[] target) {
         int end = target.length + Math.min(shift, 0);
         for (int k = Math.max(shift, 0); k < end; k++) {
             target[k] += factor * source[k - shift];
@@ -79,7 +79,7 @@ final class LagSequences {
     }
 
     /** Applies the filter {@code polynomial(B)}, in time proportional to its non-zero terms. */
-    static double[] convolve(double[] sequence, double[] polynomial) {
+    public static double[] convolve(double[] sequence, double[] polynomial) {
         double[] result = new double[sequence.length];
         for (int lag = 0; lag < polynomial.length; lag++) {
             if (polynomial[lag] != 0) {

@@ -19,12 +19,16 @@ final class LaggedProducts {
     private static final int MAX_DIRECT_ROW_COUNT = 512;
 
     private static final int MIN_BLOCK_LENGTH = 128;
+    private static final int MAX_LANE_LAG_COUNT = 1 << 14;
 
     private LaggedProducts() {}
 
     static double[] compute(CenteredChunk chunk, int lagCount) {
         if (chunk.getEndRow() <= MAX_DIRECT_ROW_COUNT) {
             return computeDirectly(chunk, 0, lagCount);
+        }
+        if (lagCount > MAX_LANE_LAG_COUNT || lagCount > Math.max(MIN_BLOCK_LENGTH, chunk.getLaneLength())) {
+            return LongLaggedProducts.compute(chunk, lagCount);
         }
         return MathArrays.ebeAdd(
                 computeLanesByFft(chunk, lagCount),

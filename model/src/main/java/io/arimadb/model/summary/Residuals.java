@@ -29,7 +29,7 @@ public final class Residuals {
 
     /** Summarizes the residuals after the conditioning rows. */
     public SeriesSummary computeSummary(int lagCount) {
-        return SeriesSummary.compute(
+        return new SeriesSummary(
                 (firstIndex, count) -> readValues(conditioningRowCount + firstIndex, count),
                 series.getRowCount() - conditioningRowCount,
                 Differencing.NONE,

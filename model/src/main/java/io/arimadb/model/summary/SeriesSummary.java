@@ -2,11 +2,7 @@ package io.arimadb.model.summary;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.Order;
-import io.arimadb.model.optimizer.ParameterTransform;
-import io.arimadb.model.optimizer.ParameterTransform.Region;
 import io.arimadb.model.series.ChunkedSeries;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -15,37 +11,40 @@ import java.util.function.DoubleFunction;
 
 /**
  * The lagged products of a differenced series, with its first and last values. They determine the sum of squares of every
- * order whose impulse response has decayed by the last lag. A short series is held whole.
+ * order whose impulse response has decayed by the last lag. A short series is held whole, with all its lags.
+ *
+ * <p>Callers must not modify the arrays that it returns.
  */
 public final class SeriesSummary {
-    /** Below this many rows per lag, evaluating the rows themselves is no slower than evaluating their summary. */
-    static final int MIN_ROWS_PER_LAG = 4;
+    /** The lag counts that fits use. They are few, so that orders and searches share them. */
+    public static final List<Integer> LEVELS = List.of(1 << 10, 1 << 14, 1 << 18);
 
-    private static final int MAX_SEQUENTIAL_BLOCK_ROWS = 1 << 20;
+    /** Below this many rows per lag, evaluating the rows themselves is no slower than evaluating their summary. */
+    public static final int MIN_ROWS_PER_LAG = 4;
+
+    private static final int CENTER_SAMPLE_SIZE = 512;
 
     private final long rowCount;
     private final double center;
-
-    /** The result of {@link ChunkSummary#shiftTo} for the whole series. */
-    private final double[] sums;
-
+    private final double[] products;
+    private final double centeredSum;
     private final double[] head;
     private final double[] tail;
-
-    /** The first and then the last values before differencing. */
-    private final double[] edgeValues;
-
+    private final double[] centeredHead;
+    private final double[] reversedTail;
+    private final double[] lastValues;
+    private final double magnitude;
     private final Map<Integer, Decomposition> decompositions = new ConcurrentHashMap<>();
 
     /** The statistics of a series minus those of its {@link Decomposition#edges}. */
-    record Interior(long rowCount, double center, double sum, double[] products) {}
+    public record Interior(long rowCount, double center, double sum, double[] products) {}
 
     /**
      * A sum of squares is a Toeplitz form in the lagged products, plus terms that depend only on the first and the last
      * values. So it equals the sum of squares of the short series {@code edges} (those values, concatenated) plus the
      * Toeplitz form of {@code interior}.
      */
-    record Decomposition(double[] edges, Interior interior) {}
+    public record Decomposition(double[] edges, Interior interior) {}
 
     private record CacheKey(Differencing differencing, int lagCount) {}
 
@@ -54,14 +53,28 @@ public final class SeriesSummary {
         double[] readValues(long firstRowIndex, int count);
     }
 
-    private SeriesSummary(
-            long rowCount, double center, double[] sums, double[] head, double[] tail, double[] edgeValues) {
-        this.rowCount = rowCount;
-        this.center = center;
-        this.sums = sums;
-        this.head = head;
-        this.tail = tail;
-        this.edgeValues = edgeValues;
+    /** @param sumProducts given a center, returns the total of {@link ChunkSummary#shiftTo} over the series */
+    SeriesSummary(
+            ValueReader reader,
+            long undifferencedRowCount,
+            Differencing differencing,
+            int lagCount,
+            DoubleFunction<double[]> sumProducts) {
+        rowCount = undifferencedRowCount - differencing.getLag();
+        boolean whole = isHeldWhole(rowCount, lagCount);
+        int readCount = whole ? (int) undifferencedRowCount : lagCount + differencing.getLag();
+        double[] firstRows = reader.readValues(0, readCount);
+        double[] lastRows = whole ? firstRows : reader.readValues(undifferencedRowCount - readCount, readCount);
+        lastValues = Arrays.copyOfRange(lastRows, Math.max(0, readCount - 2 * Order.MAX_LAG), readCount);
+        magnitude = Math.max(findMagnitude(firstRows), findMagnitude(lastRows));
+        head = differencing.apply(firstRows);
+        tail = whole ? head : differencing.apply(lastRows);
+        center = chooseCenter(head);
+        centeredHead = center == 0 ? head : subtractCenter(head);
+        reversedTail = LagSequences.reverse(subtractCenter(tail));
+        double[] sums = whole ? ChunkSummary.compute(head, head.length).shiftTo(center) : sumProducts.apply(center);
+        products = Arrays.copyOf(sums, sums.length - 1);
+        centeredSum = sums[products.length];
     }
 
     /** Returns the summary that all fits of {@code series} share. Chunks cache their parts of it across versions. */
@@ -69,50 +82,16 @@ public final class SeriesSummary {
         DoubleFunction<double[]> sumProducts =
                 center -> series.runTask(SummaryTask.create(differencing, lagCount, center), List.of())
                         .sums();
+        boolean whole = isHeldWhole(series.getRowCount() - differencing.getLag(), lagCount);
         return series.memoize(
-                new CacheKey(differencing, lagCount),
+                new CacheKey(differencing, whole ? 0 : lagCount),
                 SeriesSummary.class,
-                () -> compute(series::readValues, series.getRowCount(), differencing, lagCount, sumProducts));
+                () -> new SeriesSummary(series::readValues, series.getRowCount(), differencing, lagCount, sumProducts));
     }
 
-    /** Summarizes consecutive doubles on the calling thread. */
-    public static SeriesSummary of(MemorySegment values, Differencing differencing, int lagCount) {
-        ValueReader reader =
-                (firstRowIndex, count) -> values.asSlice(firstRowIndex * Double.BYTES, (long) count * Double.BYTES)
-                        .toArray(ValueLayout.JAVA_DOUBLE_UNALIGNED);
-        long rowCount = values.byteSize() / Double.BYTES;
-        return compute(
-                reader,
-                rowCount,
-                differencing,
-                lagCount,
-                center -> sumRange(reader, differencing, lagCount, center, 0, rowCount));
-    }
-
-    /**
-     * Builds a summary.
-     *
-     * @param sumProducts given a center, returns the total of {@link ChunkSummary#shiftTo} over the series
-     */
-    static SeriesSummary compute(
-            ValueReader reader,
-            long undifferencedRowCount,
-            Differencing differencing,
-            int lagCount,
-            DoubleFunction<double[]> sumProducts) {
-        long rowCount = undifferencedRowCount - differencing.getLag();
-        boolean whole = rowCount <= (long) MIN_ROWS_PER_LAG * lagCount;
-        int readCount = whole ? (int) undifferencedRowCount : lagCount + differencing.getLag();
-        double[] firstValues = reader.readValues(0, readCount);
-        double[] lastValues =
-                whole ? firstValues.clone() : reader.readValues(undifferencedRowCount - readCount, readCount);
-        double[] edgeValues = Doubles.concat(firstValues, lastValues);
-        double[] head = differencing.apply(firstValues);
-        double[] tail = differencing.apply(lastValues);
-        double center =
-                (LagSequences.sum(head, 0, head.length) + LagSequences.sum(tail, 0, tail.length)) / (2 * head.length);
-        double[] sums = whole ? ChunkSummary.compute(head, lagCount).shiftTo(center) : sumProducts.apply(center);
-        return new SeriesSummary(rowCount, center, sums, head, tail, edgeValues);
+    /** Returns whether a summary with {@code lagCount} lags holds all of {@code rowCount} differenced values. */
+    public static boolean isHeldWhole(long rowCount, int lagCount) {
+        return rowCount <= (long) MIN_ROWS_PER_LAG * lagCount;
     }
 
     /** Returns the number of differenced values. */
@@ -121,7 +100,7 @@ public final class SeriesSummary {
     }
 
     public double getMean() {
-        return center + sums[getLagCount()] / rowCount;
+        return center + centeredSum / rowCount;
     }
 
     public double getVariance() {
@@ -130,46 +109,64 @@ public final class SeriesSummary {
 
     /** Returns the largest absolute value among the first and last rows, before differencing. */
     public double getMagnitude() {
-        return Math.max(Doubles.max(edgeValues), -Doubles.min(edgeValues));
+        return magnitude;
     }
 
     /** Returns the last values before differencing; {@code count} is at most the lag count plus the differencing lag. */
     public double[] getLastValues(int count) {
-        return Arrays.copyOfRange(edgeValues, edgeValues.length - count, edgeValues.length);
-    }
-
-    /** Returns the optimizer's coordinates for {@code order}, with the mean scaled to this series. */
-    public ParameterTransform createTransform(Order order, boolean includeMean, Region region) {
-        return new ParameterTransform(order, includeMean, getMean(), Math.sqrt(getVariance()), region);
+        return Arrays.copyOfRange(lastValues, lastValues.length - count, lastValues.length);
     }
 
     /** Returns the sample autocovariances of lags 0 to {@code maxLag}, each divided by the row count. */
     public double[] getAutocovariances(int maxLag) {
-        double shift = sums[getLagCount()] / rowCount;
+        double shift = centeredSum / rowCount;
         double[] autocovariances = new double[maxLag + 1];
         double edgeSum = 0;
         for (int lag = 0; lag <= maxLag; lag++) {
-            autocovariances[lag] = (sums[lag] + shift * (edgeSum - (rowCount + lag) * shift)) / rowCount;
-            edgeSum += (head[lag] - center) + (tail[tail.length - 1 - lag] - center);
+            autocovariances[lag] = (products[lag] + shift * (edgeSum - (rowCount + lag) * shift)) / rowCount;
+            edgeSum += centeredHead[lag] + reversedTail[lag];
         }
         return autocovariances;
     }
 
-    int getLagCount() {
-        return sums.length - 1;
+    public int getLagCount() {
+        return products.length;
     }
 
-    boolean isWhole() {
+    public boolean isWhole() {
         return head.length == rowCount;
     }
 
-    /** Returns the first differenced values: all of them if {@link #isWhole}. */
-    double[] getHead() {
+    /** Returns the constant that is subtracted from the differenced values, to prevent cancellation. */
+    public double getCenter() {
+        return center;
+    }
+
+    /** Returns the lagged products of the centered values. */
+    public double[] getProducts() {
+        return products;
+    }
+
+    public double getCenteredSum() {
+        return centeredSum;
+    }
+
+    /** Returns the first differenced values, one for each lag. */
+    public double[] getHead() {
         return head;
     }
 
+    public double[] getCenteredHead() {
+        return centeredHead;
+    }
+
+    /** Returns the last centered values, one for each lag, newest first. */
+    public double[] getReversedTail() {
+        return reversedTail;
+    }
+
     /** Returns the decomposition that uses the first {@code lagCount} lags and as many values from each end. */
-    Decomposition getDecomposition(int lagCount) {
+    public Decomposition getDecomposition(int lagCount) {
         return decompositions.computeIfAbsent(lagCount, this::decompose);
     }
 
@@ -177,25 +174,30 @@ public final class SeriesSummary {
         double[] edges = Doubles.concat(
                 Arrays.copyOf(head, lagCount), Arrays.copyOfRange(tail, tail.length - lagCount, tail.length));
         double[] edgeSums = ChunkSummary.compute(edges, lagCount).shiftTo(center);
-        double[] products = new double[lagCount];
-        Arrays.setAll(products, lag -> sums[lag] - edgeSums[lag]);
+        double[] interiorProducts = new double[lagCount];
+        Arrays.setAll(interiorProducts, lag -> products[lag] - edgeSums[lag]);
         return new Decomposition(
                 edges,
-                new Interior(rowCount - edges.length, center, sums[getLagCount()] - edgeSums[lagCount], products));
+                new Interior(rowCount - edges.length, center, centeredSum - edgeSums[lagCount], interiorProducts));
     }
 
-    /** Sums the products of the rows from {@code start} to {@code end} pairwise, to limit rounding. */
-    private static double[] sumRange(
-            ValueReader reader, Differencing differencing, int lagCount, double center, long start, long end) {
-        if (end - start <= MAX_SEQUENTIAL_BLOCK_ROWS) {
-            int historyCount = (int) Math.min(start, lagCount - 1 + differencing.getLag());
-            double[] history = reader.readValues(start - historyCount, historyCount);
-            return ChunkSummary.compute(reader.readValues(start, (int) (end - start)), history, differencing, lagCount)
-                    .shiftTo(center);
-        }
-        long middle = (start + end) / 2;
-        double[] sums = sumRange(reader, differencing, lagCount, center, start, middle);
-        LagSequences.addShifted(sumRange(reader, differencing, lagCount, center, middle, end), 0, 1, sums);
-        return sums;
+    private double[] subtractCenter(double[] values) {
+        double[] centered = new double[values.length];
+        Arrays.setAll(centered, i -> values[i] - center);
+        return centered;
+    }
+
+    /**
+     * The center depends on the first rows alone, so that appends and higher levels keep it. It is 0 where that is close
+     * enough, because a slow filter would turn any other center of an over-differenced series into a ramp.
+     */
+    private static double chooseCenter(double[] head) {
+        int count = Math.min(head.length, CENTER_SAMPLE_SIZE);
+        double mean = LagSequences.sum(head, 0, count) / count;
+        return 2 * count * mean * mean > LagSequences.dot(head, 0, head, 0, count) ? mean : 0;
+    }
+
+    private static double findMagnitude(double[] values) {
+        return Math.max(Doubles.max(values), -Doubles.min(values));
     }
 }

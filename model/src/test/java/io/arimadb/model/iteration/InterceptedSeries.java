@@ -16,6 +16,11 @@ public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, Li
     }
 
     @Override
+    public ChunkedSeries getCanonical() {
+        return delegate.getCanonical();
+    }
+
+    @Override
     public long getRowCount() {
         return delegate.getRowCount();
     }

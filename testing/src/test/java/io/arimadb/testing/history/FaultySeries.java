@@ -55,6 +55,12 @@ final class FaultySeries implements ChunkedSeries {
         return new TaskResult(sums, result.chunkOutputs());
     }
 
+    /** The fault reaches the summary too. */
+    @Override
+    public ChunkedSeries getCanonical() {
+        return this;
+    }
+
     @Override
     public long getRowCount() {
         return series.getRowCount();

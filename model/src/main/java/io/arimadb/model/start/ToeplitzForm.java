@@ -1,4 +1,4 @@
-package io.arimadb.model.summary;
+package io.arimadb.model.start;
 
 import static io.arimadb.model.summary.LagSequences.convolve;
 import static io.arimadb.model.summary.LagSequences.dotShifted;
@@ -8,6 +8,8 @@ import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
 import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.summary.LagSequences;
+import io.arimadb.model.summary.SeriesSummary;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,0 +1,57 @@
+package io.arimadb.model.start;
+
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The orders that an order contains, whose minima are among its starts. */
+final class NestedOrders {
+    /** Above this degree, fitting every lower one would cost too much. */
+    private static final int MAX_STEPWISE_DEGREE = 8;
+
+    private NestedOrders() {}
+
+    /** Returns one order for each MA polynomial. Each has the conditioning rows of {@code order}. */
+    static List<Order> listWithSmallerQ(Order order) {
+        List<Order> nested = new ArrayList<>();
+        for (int i = 0; i < order.factors().size(); i++) {
+            Factor factor = order.factors().get(i);
+            if (factor.q() > 0) {
+                int q = factor.q() > MAX_STEPWISE_DEGREE ? factor.q() / 2 : factor.q() - 1;
+                nested.add(replaceDegrees(order, i, factor.p(), q));
+            }
+        }
+        return nested;
+    }
+
+    /** Returns nothing for an order that is convex or slow to evaluate. */
+    static List<Order> listWithSmallerP(Order order) {
+        Factor factor = order.factors().getFirst();
+        return order.isSeasonal()
+                        || Math.min(factor.p(), factor.q()) == 0
+                        || Math.max(factor.p(), factor.q()) > MAX_STEPWISE_DEGREE
+                ? List.of()
+                : List.of(replaceDegrees(order, 0, factor.p() - 1, factor.q()));
+    }
+
+    /** Returns the same model as a point of {@code order}: a partial autocorrelation of 0 adds nothing to a polynomial. */
+    static double[] embedPoint(double[] point, Order nested, Order order) {
+        int meanCount = point.length - nested.getCoefficientCount();
+        double[] embedded = new double[order.getCoefficientCount() + meanCount];
+        for (int i = 0; i < order.factors().size(); i++) {
+            Factor factor = nested.factors().get(i);
+            System.arraycopy(point, nested.getArOffset(i), embedded, order.getArOffset(i), factor.p());
+            System.arraycopy(point, nested.getMaOffset(i), embedded, order.getMaOffset(i), factor.q());
+        }
+        System.arraycopy(point, nested.getCoefficientCount(), embedded, order.getCoefficientCount(), meanCount);
+        return embedded;
+    }
+
+    private static Order replaceDegrees(Order order, int factorIndex, int p, int q) {
+        List<Factor> factors = new ArrayList<>(order.factors());
+        Factor factor = factors.get(factorIndex);
+        factors.set(factorIndex, new Factor(p, factor.d(), q, factor.period()));
+        return new Order(factors);
+    }
+}

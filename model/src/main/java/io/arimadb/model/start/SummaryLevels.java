@@ -1,0 +1,101 @@
+package io.arimadb.model.start;
+
+import io.arimadb.model.Order;
+import io.arimadb.model.RowIteration.HessianSource;
+import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.start.Descent.End;
+import io.arimadb.model.start.SummaryObjective.Estimate;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SeriesSummary;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One order on all levels of a series' summary. A level is built only when a minimum needs it, and which one a run uses
+ * never depends on which ones exist. Not thread-safe.
+ */
+public final class SummaryLevels {
+    /** A summary has at least this many lags for each lag of the MA and of the AR polynomial, up to the second level. */
+    private static final int LAGS_PER_MA_LAG = 32;
+
+    private static final int LAGS_PER_AR_LAG = 4;
+
+    /** A larger rounding error of the summary moves its minimum measurably. */
+    private static final double MAX_EXACT_ERROR = 1e-9;
+
+    private final ChunkedSeries series;
+    private final Order order;
+    private final int firstLagCount;
+    private final SeriesSummary summary;
+    private final ParameterTransform transform;
+    private final Map<Integer, SummaryObjective> objectives = new HashMap<>();
+
+    /** {@code series} must be canonical. */
+    public SummaryLevels(ChunkedSeries series, Order order, boolean includeMean) {
+        this.series = series;
+        this.order = order;
+        int requiredCount = Math.max(LAGS_PER_MA_LAG * order.getMaLag(), LAGS_PER_AR_LAG * order.getArLag());
+        firstLagCount = SeriesSummary.LEVELS.get(requiredCount <= SeriesSummary.LEVELS.getFirst() ? 0 : 1);
+        summary = SeriesSummary.of(series, Differencing.of(order), firstLagCount);
+        transform = ParameterTransform.create(
+                order, includeMean, summary.getMean(), Math.sqrt(summary.getVariance()), summary.getRowCount());
+    }
+
+    /** Returns the first level. */
+    public SeriesSummary getSummary() {
+        return summary;
+    }
+
+    public ParameterTransform getTransform() {
+        return transform;
+    }
+
+    /** Returns the Hessians that the level of {@code start} determines. */
+    public HessianSource getHessianSource(Start start) {
+        return coefficients -> {
+            Estimate estimate = getObjective(start.lagCount()).evaluate(coefficients, Accuracy.EXACT);
+            return estimate != null
+                            && estimate.accuracy().isAtLeast(Accuracy.FINE)
+                            && estimate.relativeError() < MAX_EXACT_ERROR
+                    ? estimate.sumOfSquares().hessian()
+                    : null;
+        };
+    }
+
+    int raiseToFirstLevel(int lagCount) {
+        return Math.max(firstLagCount, lagCount);
+    }
+
+    End explore(double[] start, int lagCount, List<End> knownEnds) {
+        return Descent.explore(getObjective(lagCount), transform, start, knownEnds);
+    }
+
+    /** Follows a minimum up the levels, from that with {@code lagCount} lags, while a higher one is more accurate. */
+    Start refine(double[] point, int lagCount) {
+        End end = Descent.refine(getObjective(lagCount), transform, point);
+        boolean isExact = end.isMinimum() && end.accuracy() == Accuracy.EXACT && end.relativeError() < MAX_EXACT_ERROR;
+        if (!isExact && !SeriesSummary.isHeldWhole(summary.getRowCount(), lagCount)) {
+            double[] coefficients = transform.toCoefficients(end.point());
+            Accuracy needed = end.accuracy().isAtLeast(Accuracy.COARSE) ? Accuracy.EXACT : Accuracy.FINE;
+            boolean lacksLags = !getObjective(lagCount)
+                    .predictAccuracy(coefficients, lagCount)
+                    .isAtLeast(needed);
+            for (int level : SeriesSummary.LEVELS) {
+                if (level > lagCount
+                        && lacksLags
+                        && getObjective(lagCount)
+                                .predictAccuracy(coefficients, level)
+                                .isAtLeast(needed)) {
+                    return refine(end.point(), level);
+                }
+            }
+        }
+        return new Start(end.point(), end.sumOfSquares(), lagCount, isExact, Map.of());
+    }
+
+    private SummaryObjective getObjective(int lagCount) {
+        return objectives.computeIfAbsent(lagCount, _ -> new SummaryObjective(series, order, lagCount));
+    }
+}

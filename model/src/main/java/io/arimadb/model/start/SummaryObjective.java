@@ -1,0 +1,117 @@
+package io.arimadb.model.start;
+
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Factor;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SeriesSummary;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sum of squares of one order, computed from one level of a series' summary in a time that does not depend on the row
+ * count. Each evaluation takes the cheapest method that is accurate at its coefficients. Not thread-safe.
+ */
+final class SummaryObjective {
+    /** Up to this many rows, the recurrence is as fast as the modal form. */
+    private static final int MAX_RECURRENCE_ROW_COUNT = 1024;
+
+    /** The rounding error of a lagged product, relative to the energy of the series. */
+    private static final double PRODUCT_ERROR = 1e-15;
+
+    /** Beyond this error of the products, a series that is held whole is evaluated row by row. */
+    private static final double MAX_WHOLE_ERROR = 1e-9;
+
+    /** Beyond this error, the products do not tell minima apart. */
+    private static final double MAX_ERROR = 1e-5;
+
+    private final SeriesSummary summary;
+    private final Order order;
+    private final ToeplitzObjective toeplitz;
+    private final @Nullable ModalObjective modal;
+
+    /**
+     * An evaluation.
+     *
+     * @param relativeError the rounding error of the value
+     */
+    record Estimate(Quadratic sumOfSquares, Accuracy accuracy, double relativeError) {}
+
+    SummaryObjective(ChunkedSeries series, Order order, int lagCount) {
+        summary = SeriesSummary.of(series, Differencing.of(order), lagCount);
+        this.order = new Order(order.factors().stream()
+                .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
+                .toList());
+        toeplitz = new ToeplitzObjective(summary, this.order, this::evaluateRows);
+        modal = ModalObjective.supportsOrder(order) && summary.getRowCount() > MAX_RECURRENCE_ROW_COUNT
+                ? new ModalObjective(series, order.factors().getFirst(), lagCount)
+                : null;
+    }
+
+    /** Returns the accuracy that {@code lagCount} lags would give, without building that level. */
+    Accuracy predictAccuracy(double[] coefficients, int lagCount) {
+        if (SeriesSummary.isHeldWhole(summary.getRowCount(), lagCount)) {
+            return Accuracy.EXACT;
+        }
+        return modal == null
+                ? toeplitz.getAccuracy(coefficients, lagCount)
+                : modal.getAccuracy(modal.findModes(coefficients), lagCount);
+    }
+
+    /** Returns null if the summary does not determine the sum of squares there. {@code required} is a cost hint. */
+    @Nullable
+    Estimate evaluate(double[] coefficients, Accuracy required) {
+        Estimate estimate = evaluateProducts(coefficients, required);
+        if (summary.isWhole()
+                && (estimate == null
+                        || !estimate.accuracy().isAtLeast(required)
+                        || estimate.relativeError() > MAX_WHOLE_ERROR)) {
+            return new Estimate(evaluateRows(summary.getHead(), coefficients), Accuracy.EXACT, 0);
+        }
+        return estimate == null || estimate.relativeError() > MAX_ERROR ? null : estimate;
+    }
+
+    private @Nullable Estimate evaluateProducts(double[] coefficients, Accuracy required) {
+        if (modal != null) {
+            List<Mode> modes = modal.findModes(coefficients);
+            double separation = Mode.computeSeparation(modes);
+            boolean prefersToeplitz = separation < required.getMinSeparation()
+                    && (summary.isWhole() || toeplitz.findLagCount(coefficients, required) > 0);
+            if (!prefersToeplitz && separation > Accuracy.MARGINAL.getMinSeparation()) {
+                Accuracy accuracy = modal.getAccuracy(modes, summary.getLagCount());
+                return accuracy == Accuracy.NONE
+                        ? null
+                        : createEstimate(modal.evaluate(coefficients, modes), accuracy, coefficients);
+            }
+        }
+        int lagCount = toeplitz.findLagCount(coefficients, required);
+        if (lagCount > 0) {
+            return createEstimate(toeplitz.evaluate(coefficients, lagCount), required, coefficients);
+        }
+        Accuracy accuracy =
+                summary.isWhole() ? Accuracy.NONE : toeplitz.getAccuracy(coefficients, summary.getLagCount());
+        return accuracy == Accuracy.NONE
+                ? null
+                : createEstimate(toeplitz.evaluate(coefficients, summary.getLagCount()), accuracy, coefficients);
+    }
+
+    private @Nullable Estimate createEstimate(Quadratic sumOfSquares, Accuracy accuracy, double[] coefficients) {
+        double gain = 1;
+        for (int i = 0; i < order.getCoefficientCount(); i++) {
+            gain += coefficients[i] * coefficients[i];
+        }
+        double error = PRODUCT_ERROR * gain * summary.getProducts()[0] / sumOfSquares.value();
+        return error > 0 ? new Estimate(sumOfSquares, accuracy, error) : null;
+    }
+
+    private Quadratic evaluateRows(double[] values, double[] coefficients) {
+        Evaluation evaluation = new SequentialObjective(MemorySegment.ofArray(values), order)
+                .evaluate(coefficients, DerivativeOrder.HESSIAN);
+        return new Quadratic(evaluation.sse(), evaluation.gradient(), evaluation.hessian());
+    }
+}

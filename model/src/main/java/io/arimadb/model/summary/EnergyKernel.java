@@ -1,0 +1,173 @@
+package io.arimadb.model.summary;
+
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+import static io.arimadb.model.summary.BatchedFft.SPECIES;
+import static io.arimadb.model.summary.FilterEnergies.NODE_COUNT;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import jdk.incubator.vector.DoubleVector;
+
+/**
+ * Computes the {@link FilterEnergies} of a chunk, a segment of all lanes at a time. A filter that hardly decays within a
+ * segment is not run: its sums are interpolated from those of a few Chebyshev nodes. No operation crosses lanes, so the
+ * bits do not depend on the hardware's vector width.
+ */
+final class EnergyKernel {
+    private static final int SEGMENT_LENGTH = 2048;
+
+    /** Nine chains of multiply-adds hide their latency, and fit in the registers of AVX2. */
+    private static final int FILTERS_PER_LOOP = 3;
+
+    private static final int DIRECT_COUNT = 52;
+    private static final int FILTER_COUNT = 66;
+    private static final int CHEBYSHEV_COUNT = FILTER_COUNT - DIRECT_COUNT;
+
+    private static final double[] ROOTS =
+            IntStream.range(0, FILTER_COUNT).mapToDouble(EnergyKernel::getRoot).toArray();
+
+    /** The weight of each Chebyshev filter at each node. */
+    private static final double[][] WEIGHTS = IntStream.range(DIRECT_COUNT, FILTER_COUNT)
+            .mapToObj(EnergyKernel::computeWeights)
+            .toArray(double[][]::new);
+
+    private static final double[] SEGMENT_POWERS = FilterEnergies.computePowers(SEGMENT_LENGTH);
+
+    private final double[] segment = new double[SEGMENT_LENGTH * LANE_COUNT];
+    private final double[] energies = new double[FILTER_COUNT * LANE_COUNT];
+    private final double[] heads = new double[energies.length];
+    private final double[] tails = new double[energies.length];
+    private final FilterEnergies segmentEnergies = FilterEnergies.createEmpty();
+
+    private EnergyKernel() {}
+
+    /** Rows that the differencing consumes count as zeros. */
+    static FilterEnergies compute(CenteredChunk chunk) {
+        return new EnergyKernel().processChunk(chunk);
+    }
+
+    private FilterEnergies processChunk(CenteredChunk chunk) {
+        FilterEnergies[] lanes = new FilterEnergies[LANE_COUNT];
+        Arrays.setAll(lanes, _ -> FilterEnergies.createEmpty());
+        double[][] lanePowers = new double[LANE_COUNT][NODE_COUNT];
+        Arrays.stream(lanePowers).forEach(powers -> Arrays.fill(powers, 1));
+        for (int step = 0; step < chunk.getLaneLength(); step += SEGMENT_LENGTH) {
+            int length = Math.min(SEGMENT_LENGTH, chunk.getLaneLength() - step);
+            chunk.readLanes(step, length, segment);
+            runFilters(length);
+            double[] powers = length == SEGMENT_LENGTH ? SEGMENT_POWERS : FilterEnergies.computePowers(length);
+            for (int lane = 0; lane < LANE_COUNT; lane++) {
+                lanes[lane].append(collectLane(lane), lanePowers[lane], powers);
+            }
+        }
+        double[] powers = FilterEnergies.computePowers(chunk.getLaneLength());
+        double[] totalPowers = powers.clone();
+        for (int lane = 1; lane < LANE_COUNT; lane++) {
+            lanes[0].append(lanes[lane], totalPowers, powers);
+        }
+        double[] remainder = chunk.readRows(chunk.getLaneLength() * LANE_COUNT, chunk.getEndRow());
+        for (int row = 0; row < remainder.length; row++) {
+            segment[row * LANE_COUNT] = remainder[row];
+        }
+        runFilters(remainder.length);
+        lanes[0].append(collectLane(0), totalPowers, FilterEnergies.computePowers(remainder.length));
+        return lanes[0];
+    }
+
+    private void runFilters(int length) {
+        for (int filter = 0; filter < FILTER_COUNT; filter += FILTERS_PER_LOOP) {
+            for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+                runFilterGroup(filter, lane, length);
+            }
+        }
+    }
+
+    // One method without helpers: a vector that is passed to a method that the JIT does not inline is heap-allocated.
+    private void runFilterGroup(int filter, int lane, int length) {
+        DoubleVector root0 = DoubleVector.broadcast(SPECIES, ROOTS[filter]);
+        DoubleVector root1 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 1]);
+        DoubleVector root2 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 2]);
+        DoubleVector tail0 = DoubleVector.zero(SPECIES);
+        DoubleVector tail1 = tail0;
+        DoubleVector tail2 = tail0;
+        DoubleVector head0 = tail0;
+        DoubleVector head1 = tail0;
+        DoubleVector head2 = tail0;
+        DoubleVector energy0 = tail0;
+        DoubleVector energy1 = tail0;
+        DoubleVector energy2 = tail0;
+        for (int step = 0; step < length; step++) {
+            DoubleVector forward = DoubleVector.fromArray(SPECIES, segment, step * LANE_COUNT + lane);
+            DoubleVector backward = DoubleVector.fromArray(SPECIES, segment, (length - 1 - step) * LANE_COUNT + lane);
+            tail0 = tail0.fma(root0, forward);
+            tail1 = tail1.fma(root1, forward);
+            tail2 = tail2.fma(root2, forward);
+            head0 = head0.fma(root0, backward);
+            head1 = head1.fma(root1, backward);
+            head2 = head2.fma(root2, backward);
+            energy0 = tail0.fma(tail0, energy0);
+            energy1 = tail1.fma(tail1, energy1);
+            energy2 = tail2.fma(tail2, energy2);
+        }
+        int index = filter * LANE_COUNT + lane;
+        tail0.intoArray(tails, index);
+        tail1.intoArray(tails, index + LANE_COUNT);
+        tail2.intoArray(tails, index + 2 * LANE_COUNT);
+        head0.intoArray(heads, index);
+        head1.intoArray(heads, index + LANE_COUNT);
+        head2.intoArray(heads, index + 2 * LANE_COUNT);
+        energy0.intoArray(energies, index);
+        energy1.intoArray(energies, index + LANE_COUNT);
+        energy2.intoArray(energies, index + 2 * LANE_COUNT);
+    }
+
+    /** The half energy follows from the output's energy, whose terms do not cancel. */
+    private FilterEnergies collectLane(int lane) {
+        double[] halfEnergies = segmentEnergies.halfEnergies();
+        double[] nodeTails = segmentEnergies.tails();
+        expandToNodes(energies, lane, halfEnergies);
+        expandToNodes(heads, lane, segmentEnergies.heads());
+        expandToNodes(tails, lane, nodeTails);
+        for (int node = 0; node < NODE_COUNT; node++) {
+            double distance = FilterEnergies.getDistance(node);
+            double nextOutput = nodeTails[node] - distance * nodeTails[node];
+            halfEnergies[node] = (distance * (2 - distance) * halfEnergies[node] + nextOutput * nextOutput) / 2;
+        }
+        return segmentEnergies;
+    }
+
+    /** Interpolates the differences from the slowest filter, so that the weights' rounding does not bias the sums. */
+    private static void expandToNodes(double[] filterSums, int lane, double[] nodeSums) {
+        double reference = filterSums[(FILTER_COUNT - 1) * LANE_COUNT + lane];
+        Arrays.fill(nodeSums, 0);
+        for (int i = 0; i < CHEBYSHEV_COUNT - 1; i++) {
+            double difference = filterSums[(DIRECT_COUNT + i) * LANE_COUNT + lane] - reference;
+            LagSequences.addShifted(WEIGHTS[i], 0, difference, nodeSums);
+        }
+        for (int node = 0; node < NODE_COUNT; node++) {
+            nodeSums[node] = node < DIRECT_COUNT ? filterSums[node * LANE_COUNT + lane] : nodeSums[node] + reference;
+        }
+    }
+
+    /** The Chebyshev nodes include both ends of their range, so the last root is 1. */
+    private static double getRoot(int filter) {
+        double angle = Math.PI * (filter - DIRECT_COUNT) / (CHEBYSHEV_COUNT - 1);
+        return filter <= DIRECT_COUNT
+                ? 1 - FilterEnergies.getDistance(filter)
+                : 1 - FilterEnergies.getDistance(DIRECT_COUNT) * (1 + StrictMath.cos(angle)) / 2;
+    }
+
+    private static double[] computeWeights(int filter) {
+        double[] weights = new double[NODE_COUNT];
+        for (int node = DIRECT_COUNT; node < NODE_COUNT; node++) {
+            weights[node] = 1;
+            for (int other = DIRECT_COUNT; other < FILTER_COUNT; other++) {
+                if (other != filter) {
+                    weights[node] *=
+                            (FilterEnergies.getDistance(node) - (1 - ROOTS[other])) / (ROOTS[other] - ROOTS[filter]);
+                }
+            }
+        }
+        return weights;
+    }
+}

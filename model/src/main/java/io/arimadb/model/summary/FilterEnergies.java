@@ -1,0 +1,77 @@
+package io.arimadb.model.summary;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The response of the filters {@code 1 / (1 - r B)} to a range of a series {@code z}, for real roots {@code r} up to 1.
+ * Lagged products cannot reach such roots. The nodes are equally spaced in {@code ln((1 - r) / (1 + r))}.
+ *
+ * @param halfEnergies {@code c[0] / 2 + sum over k > 0 of c[k] r^k}, with {@code c} the lagged products in the range
+ * @param heads {@code sum z[t] r^t}, with {@code t} counted from the first row
+ * @param tails the same, with {@code t} counted backwards from the last row
+ */
+public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tails) {
+    public static final int NODE_COUNT = 216;
+    public static final double FIRST_LOGARITHM = -1.75;
+    public static final double LOGARITHM_STEP = 0.125;
+
+    private static final double[] DISTANCES = IntStream.range(0, NODE_COUNT)
+            .mapToDouble(node -> 2 / (1 + StrictMath.exp(LOGARITHM_STEP * node - FIRST_LOGARITHM)))
+            .toArray();
+
+    private record CacheKey(Differencing differencing) {}
+
+    /** Returns the energies of the centered series that {@code summary} describes, which all fits share. */
+    public static FilterEnergies of(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
+        return series.memoize(
+                new CacheKey(differencing),
+                FilterEnergies.class,
+                () -> EnergyTask.computeEnergies(series, differencing, summary.getCenter()));
+    }
+
+    static FilterEnergies createEmpty() {
+        return new FilterEnergies(new double[NODE_COUNT], new double[NODE_COUNT], new double[NODE_COUNT]);
+    }
+
+    static FilterEnergies fromArray(double[] array) {
+        return new FilterEnergies(
+                Arrays.copyOfRange(array, 0, NODE_COUNT),
+                Arrays.copyOfRange(array, NODE_COUNT, 2 * NODE_COUNT),
+                Arrays.copyOfRange(array, 2 * NODE_COUNT, 3 * NODE_COUNT));
+    }
+
+    /** Returns {@code 1 - r}, which falls with {@code node}. */
+    public static double getDistance(int node) {
+        return DISTANCES[node];
+    }
+
+    /** Returns {@code r^exponent} for each node. */
+    static double[] computePowers(long exponent) {
+        return Arrays.stream(DISTANCES)
+                .map(distance -> StrictMath.exp(exponent * StrictMath.log1p(-distance)))
+                .toArray();
+    }
+
+    double[] toArray() {
+        return Doubles.concat(halfEnergies, heads, tails);
+    }
+
+    /**
+     * Extends this range by {@code next}.
+     *
+     * @param powers {@link #computePowers} of this range's row count, which is updated too
+     * @param nextPowers the same for {@code next}
+     */
+    void append(FilterEnergies next, double[] powers, double[] nextPowers) {
+        for (int node = 0; node < NODE_COUNT; node++) {
+            double crossTerm = tails[node] * next.heads[node];
+            halfEnergies[node] += next.halfEnergies[node] + (crossTerm - DISTANCES[node] * crossTerm);
+            heads[node] += powers[node] * next.heads[node];
+            tails[node] = next.tails[node] + nextPowers[node] * tails[node];
+            powers[node] *= nextPowers[node];
+        }
+    }
+}

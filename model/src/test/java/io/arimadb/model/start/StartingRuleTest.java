@@ -1,0 +1,90 @@
+package io.arimadb.model.start;
+
+import static io.arimadb.model.FitAssertions.TOLERANCE;
+import static io.arimadb.model.FitAssertions.assertRelativelyClose;
+import static io.arimadb.model.FitAssertions.fitSequential;
+import static io.arimadb.model.TestSeries.readDemand;
+import static io.arimadb.model.TestSeries.simulateAr1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.LocalSeries;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StartingRuleTest {
+    /** Each order has several minima on its series, and a start that depends on the chunks can reach another. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1100000 | 0.57 | 0 | 0   | 1 | (5,2,5) | 2
+            3000    | 0.57 | 0 | 0   | 2 | (4,2,5) | 12
+            30000   | 0    | 1 | 0.1 | 5 | (4,0,2) | 12
+            20000   | 0    | 2 | 0   | 1 | (0,0,5) | 12
+            """)
+    void chunkedFitEndsInTheSequentialMinimum(
+            int rowCount, double ar, int d, double mean, long seed, String order, int chunkCount) {
+        double[] values = new double[rowCount];
+        SeriesSpec spec =
+                new SeriesSpec(rowCount, ar == 0 ? List.of() : List.of(ar), d, List.of(), mean, 1, seed, false, false);
+        new SeriesGenerator(spec).generateValues(values, rowCount);
+
+        FittedModel chunked = Estimator.fit(
+                LocalSeries.of(values, chunkCount), Order.parse(order), FitOptions.DEFAULT, FitListener.NONE);
+
+        assertRelativelyClose(
+                order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
+    }
+
+    @Test
+    void startIsIndependentOfTheChunksAndOfTheOtherOrders() {
+        double[] values = simulateAr1(1_200_000, 1);
+        Order order = Order.of(2, 2, 2);
+        ChunkedSeries usedTiles = LocalSeries.of(values, 3).getCanonical();
+        StartingRule usedRule = new StartingRule(FitOptions.DEFAULT);
+        OrderList.parse("(3,1..2,2); (1,2,3); (0,1,1)(0,0,1)[48]")
+                .forEach(other -> usedRule.findStart(usedTiles, other));
+
+        Start alone = new StartingRule(FitOptions.DEFAULT)
+                .findStart(LocalSeries.of(values, 500).getCanonical(), order);
+
+        assertThat(usedRule.findStart(usedTiles, order))
+                .usingRecursiveComparison()
+                .isEqualTo(alone);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"AEP_hourly", "vic_elec", "generated"})
+    void furtherMaTermNeverRaisesTheSumOfSquares(String name) {
+        double[] values = name.equals("generated") ? simulateAr1(20_000, 3) : readDemand(name);
+
+        List<Double> sums = OrderList.parse("(4,1,0..5)").stream()
+                .map(order -> fitSequential(values, order.toString()).sumOfSquares())
+                .toList();
+
+        for (int q = 1; q < sums.size(); q++) {
+            assertThat(sums.get(q)).as("q = %d", q).isLessThanOrEqualTo(sums.get(q - 1) * (1 + 1e-12));
+        }
+    }
+
+    @Test
+    void overDifferencedOrdersNeedNoStepOnTheRows() {
+        LocalSeries series = LocalSeries.of(simulateAr1(1_000_000, 4), 1);
+        Estimator estimator = new Estimator(FitOptions.DEFAULT);
+
+        assertThat(OrderList.parse("(0..1,1,1..2); (2,1,1)"))
+                .allSatisfy(order -> assertThat(estimator
+                                .fitOrder(series, order, FitListener.NONE)
+                                .iterationCount())
+                        .isZero());
+    }
+}

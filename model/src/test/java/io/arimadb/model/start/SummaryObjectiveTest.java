@@ -1,0 +1,114 @@
+package io.arimadb.model.start;
+
+import static io.arimadb.model.TestSeries.rescaleValues;
+import static io.arimadb.model.TestSeries.simulateArma22;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.Order;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.start.SummaryObjective.Estimate;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Random;
+import org.assertj.core.data.Offset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SummaryObjectiveTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (0,0,0)                        | 1 | 5000   | 3    | 1024
+            (3,1,2)                        | 0 | 5000   | 2500 | 1024
+            (3,2,2)                        | 1 | 50001  | 7    | 1024
+            (2,0,1)                        | 1 | 1500   | 7    | 1024
+            (2,0,1)                        | 1 | 300    | 7    | 1024
+            (9,0,0)                        | 0 | 5000   | 1    | 1024
+            (2,0,9)                        | 1 | 70000  | 1    | 16384
+            (2,1,1)(2,0,1)[4](1,1,2)[28]   | 1 | 70000  | 30   | 16384
+            (1,0,1)(1,3,1)[7]              | 1 | 300007 | 2    | 1024
+            """)
+    void objectiveAndDerivativesMatchTheRows(String text, int meanCount, int rowCount, int chunkCount, int lagCount) {
+        Order order = Order.parse(text);
+        double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
+        double[] coefficients = new Random(2)
+                .doubles(order.getCoefficientCount() + (long) meanCount, -0.25, 0.25)
+                .toArray();
+
+        Estimate estimate = new SummaryObjective(LocalSeries.of(values, chunkCount), order, lagCount)
+                .evaluate(coefficients, Accuracy.EXACT);
+
+        Quadratic actual = estimate.sumOfSquares();
+        assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
+        Evaluation expected = evaluateRows(values, order, coefficients);
+        Offset<Double> tolerance = within(1e-10 * expected.sse());
+        assertThat(actual.value()).isCloseTo(expected.sse(), within(1e-12 * expected.sse()));
+        assertThat(actual.gradient()).containsExactly(expected.gradient(), tolerance);
+        assertThat(Doubles.concat(actual.hessian())).containsExactly(Doubles.concat(expected.hessian()), tolerance);
+    }
+
+    /** The MA polynomial has a real root and a conjugate pair, given by their distances from 1. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | 0 | 200000  | 1024   | 1e-2 | 0.8  | 0.5
+            1 | 1 | 200000  | 1024   | 1e-4 | 0.8  | 0.5
+            1 | 0 | 200000  | 1024   | 1e-6 | 0.8  | 0.5
+            0 | 1 | 200000  | 1024   | 3e-3 | 0.8  | 0.5
+            2 | 0 | 200000  | 1024   | 0.5  | 2e-2 | 5e-3
+            2 | 1 | 200000  | 1024   | 1e-4 | 2e-2 | 5e-3
+            1 | 0 | 200000  | 16384  | 1e-5 | 0.41 | 0.8
+            0 | 1 | 3000    | 1024   | 1e-3 | 0.41 | 0.8
+            0 | 0 | 1100000 | 262144 | 1.9997 | 0.8 | 0.5
+            """)
+    void slowRootsMatchTheRows(
+            int d, int meanCount, int rowCount, int lagCount, double real, double pairReal, double pairImaginary) {
+        Order order = Order.of(2, d, 3);
+        double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
+        double pairNorm = (1 - pairReal) * (1 - pairReal) + pairImaginary * pairImaginary;
+        double[] theta =
+                LagPolynomials.multiply(new double[] {1, real - 1}, new double[] {1, -2 * (1 - pairReal), pairNorm});
+        double[] coefficients = Doubles.concat(
+                new double[] {0.4, -0.1},
+                Arrays.copyOfRange(theta, 1, 4),
+                Arrays.copyOf(new double[] {d == 0 ? 3.1 : 1e-6}, meanCount));
+
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, lagCount).evaluate(coefficients, Accuracy.EXACT);
+
+        Evaluation expected = evaluateRows(values, order, coefficients);
+        Quadratic actual = estimate.sumOfSquares();
+        assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
+        assertThat(actual.value()).isCloseTo(expected.sse(), within(1e-10 * expected.sse()));
+        for (int i = 0; i < coefficients.length; i++) {
+            double scale = Math.sqrt(Math.abs(expected.hessian()[i][i]));
+            assertThat(actual.gradient()[i])
+                    .isCloseTo(expected.gradient()[i], within(1e-9 * scale * Math.sqrt(expected.sse())));
+            for (int j = 0; j < coefficients.length; j++) {
+                double tolerance = 1e-6 * scale * Math.sqrt(Math.abs(expected.hessian()[j][j]));
+                assertThat(actual.hessian()[i][j]).isCloseTo(expected.hessian()[i][j], within(tolerance));
+            }
+        }
+    }
+
+    @Test
+    void rootBeyondTheLagsAndAwayFromOneIsNotEvaluated() {
+        SummaryObjective objective =
+                new SummaryObjective(LocalSeries.of(simulateArma22(100_000, 1), 2), Order.of(0, 0, 1), 1024);
+        double[] coefficients = {0.996};
+
+        assertThat(objective.evaluate(coefficients, Accuracy.EXACT)).isNull();
+        assertThat(objective.predictAccuracy(coefficients, 16_384)).isEqualTo(Accuracy.EXACT);
+    }
+
+    private static Evaluation evaluateRows(double[] values, Order order, double[] coefficients) {
+        return new SequentialObjective(MemorySegment.ofArray(values), order)
+                .evaluate(coefficients, DerivativeOrder.HESSIAN);
+    }
+}

@@ -1,0 +1,47 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.testing.ProcessCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CanonicalStartTest {
+    private static final String FIT = "fit --table canonical_start --value-column value --json --time-from 5"
+            + " --on-gap interpolate --orders (2,1,2);(1,1,1)";
+
+    /** These orders take no step on the rows, so their coefficients are their start. */
+    @Test
+    void startHasTheSameBitsInAnyChunksAndSequentially() throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("SELECT * FROM arima_generate('canonical_start', 2300000, ar => ARRAY[0.5, -0.3], d => 1,"
+                    + " ma => ARRAY[0.4, 0.2], shuffle => true)");
+            // A gap spans the first boundary. The NULL values make the table, but not the series, split the second
+            // tile.
+            statement.execute("DELETE FROM canonical_start WHERE ts BETWEEN 1048570 AND 1048577");
+            statement.execute(
+                    "INSERT INTO canonical_start SELECT ts, NULL FROM generate_series(1500000, 1500009) g(ts)");
+        }
+
+        List<String> sequential = fitCoefficients(" --sequential");
+
+        assertThat(sequential).hasSize(2);
+        assertThat(fitCoefficients("")).isEqualTo(sequential);
+        assertThat(fitCoefficients(" --chunk-rows 100000")).isEqualTo(sequential);
+    }
+
+    private static List<String> fitCoefficients(String options) throws IOException {
+        return Arimadb.parseRows(Arimadb.runCommand(ProcessCluster.getShared().getClientEnvironment(), FIT + options))
+                .stream()
+                .map(row -> {
+                    assertThat(row.get("iteration_count").getAsInt()).isZero();
+                    return row.get("ar_params") + " " + row.get("ma_params");
+                })
+                .toList();
+    }
+}
