@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -138,12 +139,13 @@ final class ChunkPlacement {
     }
 
     private void startBuilds(SeriesContext context, List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
-        Map<Integer, List<Chunk>> absentByWorker = new LinkedHashMap<>();
+        // A job can have several items on one chunk.
+        Map<Integer, SequencedSet<Chunk>> absentByWorker = new LinkedHashMap<>();
         for (int i = 0; i < workerIds.length; i++) {
             Chunk chunk = chunks.get(i);
             if (!chunk.getHolders(workers).contains(workerIds[i]) && !chunk.buildsByWorker.containsKey(workerIds[i])) {
                 absentByWorker
-                        .computeIfAbsent(workerIds[i], _ -> new ArrayList<>())
+                        .computeIfAbsent(workerIds[i], _ -> new LinkedHashSet<>())
                         .add(chunk);
             }
         }
@@ -151,10 +153,10 @@ final class ChunkPlacement {
             return;
         }
         List<Chunk> allAbsent =
-                absentByWorker.values().stream().flatMap(List::stream).toList();
+                absentByWorker.values().stream().flatMap(Set::stream).toList();
         BlockSources sources = new BlockSources(cluster, context.getSnapshot(), getKeys(allAbsent), workers);
         absentByWorker.forEach((workerId, absent) -> {
-            ListenableFuture<?> build = startBuild(context, sources, workers.getStatus(workerId), absent);
+            ListenableFuture<?> build = startBuild(context, sources, workers.getStatus(workerId), List.copyOf(absent));
             absent.forEach(chunk -> chunk.buildsByWorker.put(workerId, build));
         });
     }

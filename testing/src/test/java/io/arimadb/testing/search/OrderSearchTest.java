@@ -80,6 +80,9 @@ class OrderSearchTest {
         Readings readings = SearchSession.generateReadings(100_000);
         try (var session = openSession("search_incremental")) {
             session.loadShuffled(readings, 1);
+            // The table is one canonical tile. A default search builds that, so that the others count only their own
+            // chunks.
+            session.runSearch("(2,1,2)", "chunk_rows => 1048576");
             long coldBytes =
                     session.runSearch("(2,1,2)", "chunk_rows => 256").getFirst().bytesRedistributed();
             // The corrected row ends a chunk, so the next chunk's history changes too.
@@ -88,6 +91,7 @@ class OrderSearchTest {
             values[100_000] = values[99_999];
             session.execute("BEGIN; DELETE FROM %s WHERE ts = 51199; INSERT INTO %s VALUES (51199, " + values[51_199]
                     + "), (100000, " + values[100_000] + "), (100001, NULL); COMMIT");
+            session.runSearch("(2,1,2)", "chunk_rows => 1048576");
 
             Fit fit = session.runSearch("(2,1,2)", "chunk_rows => 256").getFirst();
 
