@@ -8,13 +8,17 @@ import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Condition;
 import io.arimadb.sql.statement.Expression;
 import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.ComparisonOperator;
 import io.arimadb.sql.type.KeySet;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** Plans and runs DELETE by reducing its condition to ranges of keys. */
 public record DeleteCommand(QueryEngine engine, QueryContext context) {
@@ -53,9 +57,42 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
                 KeySet.unionAll(Lists.transform(operands, operand -> findKeys(operand, keyType, values)));
             case Condition.And(List<Condition> operands) ->
                 KeySet.intersectAll(Lists.transform(operands, operand -> findKeys(operand, keyType, values)));
+            case Condition.In(List<Condition.Comparison> equalities) ->
+                findMembers(Lists.transform(equalities, Condition.Comparison::bound), keyType, values);
             case Condition.Comparison(String _, ComparisonOperator operator, Expression bound) ->
                 KeySet.findMatches(
                         keyType, operator, values.getValue(bound), values.getType(bound), context.getTimeZone());
         };
+    }
+
+    private KeySet findMembers(List<Expression> members, PgType keyType, ExpressionEvaluator.Values values) {
+        Set<PgType> types = EnumSet.of(keyType);
+        members.forEach(member -> types.add(values.getType(member)));
+        PgType commonType = Casts.findCommonType(types).orElse(keyType);
+        // SELECT would compare the key as a real, or read an untyped parameter as another type than the key's.
+        if (commonType == PgType.FLOAT4
+                || (commonType != keyType
+                        && Casts.isImplicit(keyType, PgType.TIMESTAMPTZ)
+                        && members.stream().anyMatch(values::isUntypedParameter))) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "DELETE with this IN list of type %s is not supported; cast its values to %s"
+                            .formatted(commonType.getSqlName(), keyType.getSqlName()));
+        }
+        List<KeySet> matches = new ArrayList<>();
+        for (Expression member : members) {
+            Object value = values.getValue(member);
+            PgType type = values.getType(member);
+            boolean isConverted = Casts.isImplicit(type, commonType);
+            matches.add(KeySet.findMatches(
+                    keyType,
+                    ComparisonOperator.EQUAL,
+                    value != null && isConverted
+                            ? Casts.castValue(value, type, commonType, context.getTimeZone())
+                            : value,
+                    isConverted ? commonType : type,
+                    context.getTimeZone()));
+        }
+        return KeySet.unionAll(matches);
     }
 }

@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Resolves the parameter types of an INSERT or DELETE, and evaluates its expressions. */
 final class ExpressionEvaluator {
     private final QueryContext context;
+    private final List<PgType> declaredTypes;
     private final List<PgType> parameterTypes;
     private @Nullable PreparedQuery computedQuery;
 
     ExpressionEvaluator(QueryContext context, List<PgType> declaredTypes) {
         this.context = context;
+        this.declaredTypes = declaredTypes;
         this.parameterTypes = new ArrayList<>(declaredTypes);
     }
 
@@ -80,6 +82,11 @@ final class ExpressionEvaluator {
                     checkSingleRow(!cursor.next());
                 }
             }
+        }
+
+        boolean isUntypedParameter(Expression expression) {
+            return expression instanceof Expression.Parameter(int index)
+                    && (index >= declaredTypes.size() || declaredTypes.get(index) == PgType.UNKNOWN);
         }
 
         PgType getType(Expression expression) {

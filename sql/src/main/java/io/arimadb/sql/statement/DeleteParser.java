@@ -81,8 +81,9 @@ final class DeleteParser {
             if (cursor.isAtQuery()) {
                 throw createConditionError();
             }
-            return new Condition.Or(cursor.readParenthesizedList(
-                    () -> new Comparison(columnName, ComparisonOperator.EQUAL, readBound())));
+            List<Comparison> equalities = cursor.readParenthesizedList(
+                    () -> new Comparison(columnName, ComparisonOperator.EQUAL, readBound()));
+            return equalities.size() == 1 ? equalities.getFirst() : new Condition.In(equalities);
         }
         return new Comparison(columnName, readOperator(), readBound());
     }

@@ -1,5 +1,6 @@
 package io.arimadb.sql.type;
 
+import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.math.BigDecimal;
@@ -8,11 +9,41 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's assignment casts between the Java representations of {@link PgType}. */
 public final class Casts {
+    /** In each list, a type converts implicitly to all later ones. */
+    private static final ImmutableList<ImmutableList<PgType>> WIDENING_ORDERS = ImmutableList.of(
+            ImmutableList.of(PgType.INT2, PgType.INT4, PgType.INT8, PgType.NUMERIC, PgType.FLOAT4, PgType.FLOAT8),
+            ImmutableList.of(PgType.INT2, PgType.INT4, PgType.INT8, PgType.OID),
+            ImmutableList.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ),
+            ImmutableList.of(PgType.TIME, PgType.INTERVAL),
+            ImmutableList.of(PgType.CHAR, PgType.BPCHAR, PgType.NAME, PgType.VARCHAR, PgType.TEXT));
+
     private Casts() {}
+
+    /** Returns whether a value converts without a written cast. */
+    public static boolean isImplicit(PgType source, PgType target) {
+        PgType sourceElement = source.getElementType();
+        PgType targetElement = target.getElementType();
+        if (sourceElement != null && targetElement != null) {
+            return isImplicit(sourceElement, targetElement);
+        }
+        return source == target
+                || source == PgType.UNKNOWN
+                || WIDENING_ORDERS.stream()
+                        .anyMatch(order -> order.contains(source) && order.indexOf(source) < order.indexOf(target));
+    }
+
+    /** Returns the one of {@code types} to which all convert implicitly. */
+    public static Optional<PgType> findCommonType(Set<PgType> types) {
+        return types.stream()
+                .filter(target -> types.stream().allMatch(source -> isImplicit(source, target)))
+                .findAny();
+    }
 
     /** Converts a non-null {@code value} of {@code sourceType}. A string is parsed as a literal of the target type. */
     public static Object castValue(Object value, PgType sourceType, PgType targetType, ZoneId timeZone) {

@@ -1,5 +1,6 @@
 package io.arimadb.sql.command;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.sql.SqlTestBase;
@@ -9,6 +10,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +42,19 @@ class DeletePropertyTest extends SqlTestBase {
         assertThat(execute("DELETE FROM t WHERE ts < timestamptz '2024-10-06 03:15+11'"))
                 .isEqualTo(2);
         assertThat(queryRows("SELECT ts::time FROM t ORDER BY 1")).containsExactly("02:30:00", "03:30:00");
+    }
+
+    @Test
+    void convertsAnInListToOneType() throws SQLException {
+        execute("SET TIME ZONE 'Australia/Melbourne'");
+        execute("CREATE TABLE t (ts date); INSERT INTO t VALUES ('2024-04-07')");
+        execute("CREATE TABLE u (ts timestamp); INSERT INTO u VALUES ('2024-10-06 02:00'), ('2024-10-06 03:00')");
+
+        assertThat(execute("DELETE FROM t WHERE ts IN ('2024-04-07 02:15', timestamptz '2024-04-07 02:15+11')"))
+                .isZero();
+        assertThat(execute(
+                        "DELETE FROM u WHERE ts IN (timestamp '2024-10-06 02:00', timestamptz '2024-10-06 01:15+10')"))
+                .isEqualTo(2);
     }
 
     /** Each zone changes its clocks at about {@code center}: by an hour, half an hour, at midnight, or by a day. */
@@ -83,7 +98,7 @@ class DeletePropertyTest extends SqlTestBase {
             return switch (random.nextInt(7)) {
                 case 0 -> "'" + key + "'";
                 case 1 -> key + ".5";
-                case 2 -> "(" + key + ")::float8";
+                case 2 -> "CAST(" + key + " AS float8)";
                 case 3 -> random.nextBoolean() ? "NULL" : "'NaN'::float8";
                 default -> Long.toString(key);
             };
@@ -115,11 +130,11 @@ class DeletePropertyTest extends SqlTestBase {
 
     private String createCondition(Supplier<String> bounds, int depth) {
         String operator = OPERATORS.get(random.nextInt(OPERATORS.size()));
-        return switch (depth == 0 ? random.nextInt(3) : random.nextInt(6)) {
+        return switch (depth == 0 ? random.nextInt(4) : random.nextInt(6)) {
             case 0 -> "ts " + operator + " " + bounds.get();
             case 1 -> bounds.get() + " " + operator + " ts";
             case 2 -> "ts BETWEEN " + bounds.get() + " AND " + bounds.get();
-            case 3 -> "ts IN (" + bounds.get() + ")";
+            case 3 -> Stream.generate(bounds).limit(random.nextInt(1, 5)).collect(joining(", ", "ts IN (", ")"));
             default ->
                 "(%s %s %s)"
                         .formatted(

@@ -2,37 +2,19 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** PostgreSQL's rules for converting values without a written cast. */
 final class Coercions {
-    /** In each list, a type converts implicitly to all later ones. */
-    private static final ImmutableList<ImmutableList<PgType>> WIDENING_ORDERS = ImmutableList.of(
-            ImmutableList.of(PgType.INT2, PgType.INT4, PgType.INT8, PgType.NUMERIC, PgType.FLOAT4, PgType.FLOAT8),
-            ImmutableList.of(PgType.INT2, PgType.INT4, PgType.INT8, PgType.OID),
-            ImmutableList.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ),
-            ImmutableList.of(PgType.TIME, PgType.INTERVAL),
-            ImmutableList.of(PgType.CHAR, PgType.BPCHAR, PgType.NAME, PgType.VARCHAR, PgType.TEXT));
-
     private Coercions() {}
-
-    static boolean isImplicit(PgType source, PgType target) {
-        PgType sourceElement = source.getElementType();
-        PgType targetElement = target.getElementType();
-        if (sourceElement != null && targetElement != null) {
-            return isImplicit(sourceElement, targetElement);
-        }
-        return source == target
-                || source == PgType.UNKNOWN
-                || WIDENING_ORDERS.stream()
-                        .anyMatch(order -> order.contains(source) && order.indexOf(source) < order.indexOf(target));
-    }
 
     /** Returns the type to which all {@code values} convert, as the branches of a CASE do. */
     static Optional<SqlType> findCommonType(List<Expr> values) {
@@ -46,16 +28,17 @@ final class Coercions {
         }
         // The scale of an untyped value is unknown, so it makes a numeric inexact.
         boolean hasUnknownScale = values.stream().anyMatch(value -> value.isUntyped() && !value.equals(Expr.NULL));
-        return types.stream()
-                .filter(target -> types.stream().allMatch(source -> isImplicit(source.pgType(), target.pgType())))
-                .max(Comparator.comparingInt(SqlType::scale))
-                .map(widest -> hasUnknownScale
-                                || types.stream()
-                                        .anyMatch(type -> type.pgType() == widest.pgType()
-                                                && type.scale() < 0
-                                                && !type.equals(widest))
-                        ? SqlType.of(widest.pgType())
-                        : widest);
+        return Casts.findCommonType(types.stream().map(SqlType::pgType).collect(Collectors.toSet()))
+                .map(common -> {
+                    List<SqlType> candidates = types.stream()
+                            .filter(type -> type.pgType() == common)
+                            .toList();
+                    boolean isInexact = hasUnknownScale
+                            || (candidates.size() > 1 && candidates.stream().anyMatch(type -> type.scale() < 0));
+                    return isInexact
+                            ? SqlType.of(common)
+                            : Collections.max(candidates, Comparator.comparingInt(SqlType::scale));
+                });
     }
 
     /** {@code construct} names the user of the values in an error. */
@@ -85,7 +68,7 @@ final class Coercions {
 
     /** Converts the operand of {@code construct}, which must have an implicit conversion to {@code type}. */
     static Expr coerceValue(Expr value, PgType type, String construct) {
-        if (!isImplicit(value.getPgType(), type)) {
+        if (!Casts.isImplicit(value.getPgType(), type)) {
             throw new ArimadbException(
                     ErrorCode.DATATYPE_MISMATCH,
                     "argument of %s must be type %s, not type %s"

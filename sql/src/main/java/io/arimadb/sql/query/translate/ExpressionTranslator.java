@@ -141,8 +141,7 @@ final class ExpressionTranslator {
                 Comparisons.testNull(translateExpression(children.getFirst(), scope), "IS NOT NULL");
             case "COMPARE_IN" -> {
                 List<Node> candidates = children.subList(1, children.size());
-                boolean isConstant = candidates.stream()
-                        .noneMatch(candidate -> candidate.containsMatch(part -> part.hasClass("COLUMN_REF")));
+                boolean isConstant = candidates.stream().noneMatch(ExpressionTranslator::readsColumn);
                 yield Comparisons.evaluateOnce(
                         children.getFirst(),
                         translateExpression(children.getFirst(), scope),
@@ -162,6 +161,12 @@ final class ExpressionTranslator {
             case "STRUCT_EXTRACT" -> translateField(translateAll(children, scope));
             default -> throw Errors.createUnsupportedError("this operator");
         };
+    }
+
+    private static boolean readsColumn(Node node) {
+        return node.hasClass("COLUMN_REF")
+                ? !BuiltInFunctions.isKeywordFunction(node)
+                : !node.isQuery() && node.getChildren().stream().anyMatch(ExpressionTranslator::readsColumn);
     }
 
     private static Expr createArray(List<Expr> values) {

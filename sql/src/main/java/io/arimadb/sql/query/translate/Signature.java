@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.ImmutableSet;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,7 +79,7 @@ record Signature(String name, List<String> parameters, String result, String tem
     }
 
     private static Match matchType(PgType source, PgType target) {
-        if (source == target || !Coercions.isImplicit(source, target)) {
+        if (source == target || !Casts.isImplicit(source, target)) {
             return source == target ? Match.EXACT : Match.NONE;
         }
         if (!PREFERRED_TYPES.contains(target)) {
