@@ -7,6 +7,8 @@ import io.arimadb.rpc.RpcChannels;
 import io.grpc.Server;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Network implements AutoCloseable {
     private record Route(@Nullable NodeSpec source, int boundPort) {}
+
+    /** Logs a stack trace for each stream of a killed node. The field keeps its level from being garbage-collected. */
+    private static final Logger SERVER_LOG = Logger.getLogger("io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler");
+
+    static {
+        SERVER_LOG.setLevel(Level.SEVERE);
+    }
 
     private final RpcChannels channels = new RpcChannels(null);
     private final Map<Route, Server> proxies = new HashMap<>();

@@ -50,7 +50,7 @@ record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerat
                 }));
     }
 
-    /** Adds a worker, and decommissions all workers at once through all coordinators. Enough must be refused. */
+    /** Decommissions at least six workers at once, through all coordinators. Enough calls must be refused. */
     void decommissionWorkers() throws IOException, SQLException {
         target.ensureWorkerCount(2 * REPLICATION_FACTOR);
         WorkloadTable table = client.createTable();
