@@ -32,7 +32,7 @@ Stale reads are the weak case: one short run can miss them.
 
 The logs and the code also showed what the first schedule never reached: chunks always fitted in memory, and nothing
 depended on a repaired replica. Hence the small memory budget of odd seeds, and the final loss of four disks in two steps.
-Catalog snapshots need 10,000 log records, so only long runs reach them. Relays need 256 workers, or
+Relays need 256 workers, or
 `-Darimadb.treeMergeWorkerCount=2 -Darimadb.twoStageWorkerCount=2`.
 
 ## Findings
@@ -55,4 +55,69 @@ Catalog snapshots need 10,000 log records, so only long runs reach them. Relays 
 | 2 to 4, 40, 41 | 60 to 100 s, after the fix | 863 |
 | 6 | 300 s, `--rows 2000 --clients 28`, after the fix | 1,322 |
 
-Only the run without a verdict passed 10,000 log records, so no run in this table covers catalog snapshots.
+Only the run without a verdict passed 10,000 log records, so no run in this table covers catalog snapshots. All of them used
+only what is now the kind `crash`.
+
+## Targeted faults
+
+Release 0.1.0 passed all of the runs above, and still had ten faults that lost rows or stopped writes. Each needs a
+sequence that random rounds almost never draw, such as a bit flip in an entry that is less than a second old while a
+follower lags.
+
+| Option | Outcome |
+|---|---|
+| More random rounds | Rejected unbuilt: the schedule damages a coordinator only while all others are admitted, and keeps no transaction open for more than 1.5 s, so no number of rounds reaches these states. |
+| One test for each fault, with its own assertions | The modules have those. They know what to look for, so they miss a second fault nearby. |
+| Scripted rounds under the random workload, checked by the same history | Chosen. A round fixes the order of steps and draws their targets and delays. It starts and ends with a recovered cluster, which keeps it within P7. The cost: two such faults never overlap. |
+
+Stalled and full disks must be injected into a running process of any version, without privileges.
+
+| Option | Outcome |
+|---|---|
+| FUSE, `fsfreeze` or a small file system | Rejected unbuilt: they need root. |
+| `LD_PRELOAD` | Rejected unbuilt: it needs a C compiler. |
+| A hook in the product | Rejected unbuilt: Ratis does its own I/O, and older releases would lack the hook. |
+| `--patch-module` with a rewritten `FileChannelImpl` | Chosen. It misses `FileOutputStream` and mapped writes, and it fails overwrites too, which most full file systems allow. |
+
+### Sensitivity
+
+With a built checkout of 7ab38b9 in `DIR`, each kind was run once:
+
+```text
+bin/arimadb check --installation DIR --seed 2 --clients 2 --faults KIND --duration 1
+```
+
+| Kind | Result on 7ab38b9 | Seconds, on a busy machine |
+|---|---|---|
+| `log-damage` (`--duration 40`, two rounds) | 30 violations, all from the second round: acknowledged writes lost, wrong models, and "block exists with different contents" | 80 |
+| `open-transaction` | COMMIT succeeded, and the scan failed for 4 minutes with "workers [1, 2, 3] are down" | 379 |
+| `slow-read` | `57P03`, "block is not stored on this worker" | 63 |
+| `delete` | 24 of 360 conditions differed | 82 |
+| `old-catalog` | 236 violations: lost tables and fits, and reused search ids | 71 |
+| `foreign-worker` | 39 violations: scans returned the other cluster's rows | 63 |
+| `copied-worker` | A copy took its original's id | 64 |
+| `decommission` | Four of six calls succeeded, and two workers remained | 288 |
+| `stalled-disk` | No commit for 4 minutes | 260 |
+
+One round of `log-damage` is not enough: in the first round the release recognized the damage. `snapshot` and `full-disk`
+have no known fault of that release to find, so `DiskHooksTest` shows that the disk faults reach a server, and a `snapshot`
+round waits until the lagging follower's entries are purged on both others.
+
+### Mistakes
+
+- The first `full-disk` run passed because no fault was injected. `ClassTransform.andThen` combines the method filters of
+  two body transforms with AND, so neither hook was inserted. Only the absence of errors in the nodes' logs showed it.
+- The first `copied-worker` check only read rows. Two copies took over, the third replica served every read, and the run
+  saw nothing. It now compares the workers' addresses.
+- With `--installation`, the checker reported a wrong model because its own, newer sequential fit found a lower minimum.
+  It now compares such models only with that installation's run without faults.
+- The first `open-transaction` round, which is the one in the table, destroyed the third replica after 31 s, before repair
+  starts: compaction had rewritten every committed block, so `arimadb_replication` was healthy. It now waits for 65 s.
+
+### Findings on later code
+
+The first runs on the code that fixed those ten faults found two more.
+
+- `delete`: an `IN` list with constants of several types still differed. With a `date` column,
+  `ts IN ('2024-04-07 02:15', timestamptz '2024-04-07 02:15+11')` selected no row and deleted 44.
+- `full-disk`, in 2 of 2 runs: a coordinator whose Raft log had just failed answered `XX000` instead of `57P03`.
