@@ -103,8 +103,13 @@ final class FitDriver implements AutoCloseable {
         snapshots.tailMap(lastQueuedSearchId, false).forEach((searchId, table) -> {
             long rowCount =
                     table.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
+            Search search = state.getSearch(searchId);
             queue.addSearch(new SearchQueue.Entry(
-                    searchId, state.getSearch(searchId).definition().getOwner(), table.id(), rowCount));
+                    searchId,
+                    search.definition().getOwner(),
+                    table.id(),
+                    rowCount,
+                    search.getRunningFitIds().size()));
             lastQueuedSearchId = searchId;
         });
         SearchQueue.Load load = new SearchQueue.Load();

@@ -3,6 +3,8 @@ package io.arimadb.coordinator.fit;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,6 +19,12 @@ final class SearchQueue {
     /** Leaves room for others when one owner submits a burst, or when one table is being sorted or is unreachable. */
     static final int MAX_FITS_PER_OWNER_OR_TABLE = MAX_FITS_PER_SIZE_CLASS / 2;
 
+    /** An owner can always run this many fits in a size class, so that a single fit never queues behind other owners. */
+    static final int GUARANTEED_FITS_PER_OWNER = 4;
+
+    /** No other owner counts with more fits against an owner's first search, which large searches thus cannot delay. */
+    private static final int FAIR_SHARE_FIT_COUNT = 12;
+
     private static final long MAX_SHORT_ROW_COUNT = 2_000_000;
     private static final long MAX_MEDIUM_ROW_COUNT = 500_000_000;
 
@@ -28,39 +36,53 @@ final class SearchQueue {
         LONG
     }
 
-    record Entry(long searchId, String owner, long tableId, long rowCount) {
+    record Entry(long searchId, String owner, long tableId, long rowCount, int fitCount) {
         private SizeClass getSizeClass() {
             if (rowCount <= MAX_SHORT_ROW_COUNT) {
                 return SizeClass.SHORT;
             }
             return rowCount <= MAX_MEDIUM_ROW_COUNT ? SizeClass.MEDIUM : SizeClass.LONG;
         }
-
-        private Map.Entry<SizeClass, String> getOwnerKey() {
-            return Map.entry(getSizeClass(), owner);
-        }
     }
 
     /** The numbers of running fits. */
     static final class Load {
-        private final Multiset<SizeClass> bySizeClass = HashMultiset.create();
-        private final Multiset<Map.Entry<SizeClass, String>> byOwner = HashMultiset.create();
-        private final Multiset<Long> byTableId = HashMultiset.create();
+        private final Map<SizeClass, Multiset<String>> ownersBySizeClass = new EnumMap<>(SizeClass.class);
+        private final Map<Long, Multiset<String>> ownersByTableId = new HashMap<>();
 
         void addFits(Entry search, int fitCount) {
-            bySizeClass.add(search.getSizeClass(), fitCount);
-            byOwner.add(search.getOwnerKey(), fitCount);
-            byTableId.add(search.tableId(), fitCount);
+            getClassFits(search).add(search.owner(), fitCount);
+            getTableFits(search).add(search.owner(), fitCount);
         }
 
         private int getOwnerFitCount(Entry search) {
-            return byOwner.count(search.getOwnerKey());
+            return getClassFits(search).count(search.owner());
         }
 
         private boolean hasCapacityFor(Entry search) {
-            return bySizeClass.count(search.getSizeClass()) < MAX_FITS_PER_SIZE_CLASS
-                    && getOwnerFitCount(search) < MAX_FITS_PER_OWNER_OR_TABLE
-                    && byTableId.count(search.tableId()) < MAX_FITS_PER_OWNER_OR_TABLE;
+            int ownerFitCount = getOwnerFitCount(search);
+            boolean isFirstSearch = ownerFitCount == 0;
+            return ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER
+                    || (ownerFitCount < MAX_FITS_PER_OWNER_OR_TABLE
+                            && countFits(getClassFits(search), isFirstSearch) < MAX_FITS_PER_SIZE_CLASS
+                            && countFits(getTableFits(search), isFirstSearch) < MAX_FITS_PER_OWNER_OR_TABLE);
+        }
+
+        private static int countFits(Multiset<String> fits, boolean isFirstSearch) {
+            return isFirstSearch
+                    ? fits.entrySet().stream()
+                            .mapToInt(owner -> Math.min(owner.getCount(), FAIR_SHARE_FIT_COUNT))
+                            .sum()
+                    : fits.size();
+        }
+
+        /** Returns one element for each running fit, which is its owner; likewise {@link #getTableFits}. */
+        private Multiset<String> getClassFits(Entry search) {
+            return ownersBySizeClass.computeIfAbsent(search.getSizeClass(), _ -> HashMultiset.create());
+        }
+
+        private Multiset<String> getTableFits(Entry search) {
+            return ownersByTableId.computeIfAbsent(search.tableId(), _ -> HashMultiset.create());
         }
     }
 

@@ -13,25 +13,46 @@ class SearchQueueTest {
 
     @Test
     void ownersTakeTurnsUpToTheirShare() {
-        IntStream.rangeClosed(1, 20).forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "busy", id, 1000)));
-        IntStream.rangeClosed(21, 22).forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "late", id, 1000)));
+        IntStream.rangeClosed(1, 20).forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "busy", id, 1000, 12)));
+        IntStream.rangeClosed(21, 22).forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "second", id, 1000, 12)));
         assertThat(startSearches()).containsExactly(1L, 21L, 2L, 22L, 3L, 4L, 5L, 6L, 7L, 8L);
     }
 
     @Test
     void popularTableLeavesCapacityForOtherTables() {
         IntStream.rangeClosed(1, 40)
-                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "owner" + id, 1, 3_000_000_000L)));
+                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "owner" + id, 1, 3_000_000_000L, 12)));
         assertThat(startSearches()).hasSize(8);
         IntStream.rangeClosed(41, 80)
-                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "owner" + id, id, 3_000_000_000L)));
+                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "owner" + id, id, 3_000_000_000L, 12)));
         assertThat(startSearches()).hasSize(8).startsWith(41L);
+    }
+
+    @Test
+    void largeSearchesDoNotDelayAnotherOwnersSearchOnTheirTable() {
+        IntStream.rangeClosed(1, 4)
+                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "busy", 1, 20_000_000, 32)));
+        assertThat(startSearches()).containsExactly(1L, 2L, 3L);
+
+        IntStream.rangeClosed(5, 6)
+                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "second", 1, 20_000_000, 12)));
+        assertThat(startSearches()).containsExactly(5L);
+    }
+
+    @Test
+    void singleFitsStartUpToTheGuaranteeWhenTheSizeClassIsFull() {
+        IntStream.rangeClosed(1, 20)
+                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "owner" + id, id % 2, 1000, 12)));
+        assertThat(startSearches()).hasSize(16);
+
+        IntStream.rangeClosed(21, 30).forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "second", 1, 1000, 1)));
+        assertThat(startSearches()).containsExactly(21L, 22L, 23L, 24L);
     }
 
     private List<Long> startSearches() {
         List<Long> searchIds = new ArrayList<>();
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
-            load.addFits(entry, 12);
+            load.addFits(entry, entry.fitCount());
             searchIds.add(entry.searchId());
         }
         return searchIds;
