@@ -52,6 +52,7 @@ public final class Coordinator implements AutoCloseable {
             catalog.addLeaderService(maintenance);
             fits = new CatalogFitService(
                     catalog,
+                    workerDirectory.getScheduler(),
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
                     epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, epoch),
                     config.fitWaitTimeout());

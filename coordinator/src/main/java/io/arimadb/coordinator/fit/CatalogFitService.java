@@ -19,6 +19,7 @@ import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
@@ -48,11 +49,12 @@ public final class CatalogFitService implements FitService {
      */
     public CatalogFitService(
             Catalog catalog,
+            Scheduler scheduler,
             IntFunction<Channel> coordinatorChannels,
             LongFunction<SeriesSource> seriesSourceFactory,
             Duration waitTimeout) {
         this.catalog = catalog;
-        driver = new DriverClient(catalog, coordinatorChannels);
+        driver = new DriverClient(catalog, scheduler, coordinatorChannels);
         host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout);
         catalog.addLeaderService(host);
     }

@@ -1,10 +1,7 @@
 package io.arimadb.coordinator.fit;
 
-import com.google.common.base.Stopwatch;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.AnalysisRequest;
@@ -15,6 +12,7 @@ import io.arimadb.rpc.proto.DriverServiceGrpc;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -22,29 +20,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Calls the {@link DriverHost} of the current leader, which may be this coordinator. */
 final class DriverClient {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
 
     private final Catalog catalog;
+    private final Scheduler scheduler;
     private final IntFunction<Channel> coordinatorChannels;
     private final Map<String, Supplier<BlockTarget>> targetSuppliersByWriteId = new ConcurrentHashMap<>();
 
-    DriverClient(Catalog catalog, IntFunction<Channel> coordinatorChannels) {
+    DriverClient(Catalog catalog, Scheduler scheduler, IntFunction<Channel> coordinatorChannels) {
         this.catalog = catalog;
+        this.scheduler = scheduler;
         this.coordinatorChannels = coordinatorChannels;
     }
 
     /** Returns empty if no leader answers promptly. Progress is advisory, so nothing waits or fails for it. */
     Optional<ProgressResponse> fetchProgress(ProgressRequest request) {
         try {
-            return Optional.of(RpcCalls.call(() -> createStub(getLeaderId())
+            return Optional.of(RpcCalls.call(() -> createStub(LeaderCall.getLeaderId(catalog))
                     .withDeadlineAfter(PROGRESS_TIMEOUT)
                     .getProgress(request)));
         } catch (ArimadbException e) {
@@ -53,29 +51,12 @@ final class DriverClient {
     }
 
     AnalysisResponse runAnalysis(AnalysisRequest request) {
-        AnalysisResponse response = callAnyLeader(request);
+        AnalysisResponse response = LeaderCall.callLeader(
+                catalog, scheduler, leaderId -> createStub(leaderId).analyze(request));
         if (!response.getErrorCode().isEmpty()) {
             throw new ArimadbException(ErrorCode.valueOf(response.getErrorCode()), response.getErrorMessage());
         }
         return response;
-    }
-
-    /** Repeats the call while the leader is changing or unreachable. */
-    private AnalysisResponse callAnyLeader(AnalysisRequest request) {
-        Stopwatch sinceFirstFailure = Stopwatch.createUnstarted();
-        while (true) {
-            try {
-                return callLeader(getLeaderId(), request);
-            } catch (ArimadbException e) {
-                if (!e.isRetryable() || sinceFirstFailure.elapsed().compareTo(RETRY_TIMEOUT) > 0) {
-                    throw e;
-                }
-                if (!sinceFirstFailure.isRunning()) {
-                    sinceFirstFailure.start();
-                }
-                Blocking.sleep(LEADER_CHECK_INTERVAL);
-            }
-        }
     }
 
     List<WrittenBlock> writeResiduals(AnalysisRequest.Builder request, Supplier<BlockTarget> targetSupplier) {
@@ -101,27 +82,8 @@ final class DriverClient {
 
     BlockTarget reserveRemoteBlock(BlockReservation reservation) {
         return RpcCalls.call(() -> createStub(reservation.getCoordinatorId())
-                .withDeadlineAfter(RETRY_TIMEOUT)
+                .withDeadlineAfter(RESERVATION_TIMEOUT)
                 .reserveBlock(reservation));
-    }
-
-    private AnalysisResponse callLeader(int leaderId, AnalysisRequest request) {
-        try (TaskGroup<AnalysisResponse> call = new TaskGroup<>()) {
-            call.start(() -> RpcCalls.call(() -> createStub(leaderId).analyze(request)));
-            while (getLeaderId() == leaderId) {
-                Future<AnalysisResponse> response = call.pollFinished(LEADER_CHECK_INTERVAL);
-                if (response != null) {
-                    return Blocking.await(response);
-                }
-            }
-            throw new ArimadbException(
-                    ErrorCode.UNAVAILABLE, "coordinator %d is no longer the leader".formatted(leaderId));
-        }
-    }
-
-    private int getLeaderId() {
-        return catalog.getLeaderId()
-                .orElseThrow(() -> new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinators have no leader"));
     }
 
     private DriverServiceGrpc.DriverServiceBlockingStub createStub(int coordinatorId) {

@@ -26,6 +26,7 @@ import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -54,6 +55,7 @@ class FitServiceTest {
     void startService() {
         fits = new CatalogFitService(
                 catalog,
+                new WorkerDirectory(channels).getScheduler(),
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
                 _ -> source,
                 TIMEOUT);
