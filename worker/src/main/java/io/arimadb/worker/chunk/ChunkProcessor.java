@@ -10,7 +10,6 @@ import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.chunk.MergeNode;
-import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PassInput;
@@ -25,7 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
+import java.util.function.IntConsumer;
 
 /** Executes one {@link ProcessChunksRequest}. A position is an index into the request's items. */
 final class ChunkProcessor {
@@ -47,38 +46,43 @@ final class ChunkProcessor {
     }
 
     ProcessChunksResponse process() {
-        ProcessChunksResponse.Builder response =
-                ProcessChunksResponse.newBuilder().setPassId(request.getPassId());
+        ResponseCollector collector = new ResponseCollector();
         ChunkItem firstItem = request.getItems(0);
         if (!firstItem.hasPass()) {
-            response.addAllResults(processItems(this::inspectChunk));
+            processItems(collector, position -> inspectChunk(position).ifPresent(collector::addResult));
         } else if (firstItem.getPass().getOutputTargetsCount() > 0) {
             for (int position = 0; position < request.getItemsCount(); position++) {
-                writeOutputs(position).ifPresent(response::addResults);
+                writeOutputs(position).ifPresent(collector::addResult);
             }
         } else {
-            MergeTree tree = new MergeTree();
-            processItems(position -> runTasks(position, (_, node) -> node)).forEach(tree::addNode);
-            tree.getNodes().forEach(node -> response.addNodes(node.toMessage()));
+            processItems(
+                    collector, position -> runTasks(position, (_, node) -> node).ifPresent(collector::addNode));
         }
+        ProcessChunksResponse.Builder response = collector.createResponse().setPassId(request.getPassId());
         request.getItemsList().stream()
                 .filter(item -> !store.containsChunk(item.getView().getId()))
                 .forEach(item -> response.addMissingIndexes(item.getIndex()));
         return response.build();
     }
 
-    /** Starts with the chunks in memory, which loading the others could evict. */
-    private <T> List<T> processItems(IntFunction<Optional<T>> operation) {
-        List<Callable<Optional<T>>> inMemory = new ArrayList<>();
-        List<Callable<Optional<T>>> onDisk = new ArrayList<>();
+    /**
+     * Starts with the chunks in memory, which loading the others could evict. Once the response is full, the remaining
+     * items are left to the coordinator's next request.
+     */
+    private void processItems(ResponseCollector collector, IntConsumer operation) {
+        List<Callable<Integer>> inMemory = new ArrayList<>();
+        List<Callable<Integer>> onDisk = new ArrayList<>();
         for (int i = 0; i < request.getItemsCount(); i++) {
             int position = i;
-            (store.isInMemory(request.getItems(i).getView()) ? inMemory : onDisk).add(() -> operation.apply(position));
+            (store.isInMemory(request.getItems(i).getView()) ? inMemory : onDisk).add(() -> {
+                if (!collector.isFull()) {
+                    operation.accept(position);
+                }
+                return position;
+            });
         }
         inMemory.addAll(onDisk);
-        return executor.callAll(request.getQueueKey(), inMemory).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        executor.callAll(request.getQueueKey(), inMemory);
     }
 
     private Optional<ChunkItemResult> inspectChunk(int position) {
