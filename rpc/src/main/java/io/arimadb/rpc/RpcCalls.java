@@ -13,6 +13,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,7 +91,8 @@ public final class RpcCalls {
      * interruption of the calling thread {@code QUERY_CANCELED}.
      */
     public static ArimadbException toException(Throwable failure) {
-        if (Throwables.getRootCause(failure) instanceof InterruptedException) {
+        Throwable rootCause = Throwables.getRootCause(failure);
+        if (rootCause instanceof InterruptedException || rootCause instanceof CancellationException) {
             return new ArimadbException(ErrorCode.QUERY_CANCELED, "the operation was canceled", failure);
         }
         for (Throwable cause : Throwables.getCausalChain(failure)) {

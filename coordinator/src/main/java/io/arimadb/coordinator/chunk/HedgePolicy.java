@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.chunk;
 
-import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.JobState;
 import java.time.Duration;
 
@@ -19,12 +18,12 @@ final class HedgePolicy {
     /** Above the factor of 2 by which healthy machines can differ. */
     private static final double SLOWDOWN_FACTOR = 2.5;
 
-    private static final int MAX_DELAY_EXPONENT = 10;
+    private static final int MAX_DELAY_EXPONENT = 8;
 
     /** Many slow attempts usually mean a busy cluster. But several workers can also stall and still send heartbeats. */
-    private static final int WIDESPREAD_DELAY_FACTOR = 4;
+    static final long WIDESPREAD_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private static final long WIDESPREAD_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final int WIDESPREAD_DELAY_FACTOR = 4;
 
     private int completedCount;
     private long completedNanos;
@@ -40,12 +39,8 @@ final class HedgePolicy {
         hasCompletedBuild |= work.includesBuild;
     }
 
-    /** Returns the time after which an attempt is a straggler, or {@link Attempt#NO_HEDGE}. */
+    /** Returns the time after which an attempt is a straggler. */
     long getDelayNanos(Work work, JobState state) {
-        boolean isAmongLast = state.getTimelyAttemptCount() <= Math.max(1, completedCount / 3);
-        if (completedCount == 0 && !isAmongLast) {
-            return Attempt.NO_HEDGE;
-        }
         double delayNanos = completedCount == 0
                 ? UNCOMPARED_DELAY_NANOS + UNCOMPARED_NANOS_PER_ROW * work.rowsPerCore
                 : MINIMUM_DELAY_NANOS
@@ -59,6 +54,10 @@ final class HedgePolicy {
             // Each round of hedges lengthens the delay, which bounds the work wasted on a task that is slow everywhere.
             delayNanos *= Math.pow(4, Math.min(state.getHedgeRoundCount(), MAX_DELAY_EXPONENT));
         }
-        return (long) (isAmongLast ? delayNanos : WIDESPREAD_DELAY_FACTOR * delayNanos + WIDESPREAD_DELAY_NANOS);
+        if (state.getTimelyWorkerCount() > Math.max(1, completedCount / 3)) {
+            delayNanos = (WIDESPREAD_DELAY_FACTOR * delayNanos + WIDESPREAD_DELAY_NANOS)
+                    * (completedCount == 0 ? WIDESPREAD_DELAY_FACTOR : 1);
+        }
+        return (long) delayNanos;
     }
 }

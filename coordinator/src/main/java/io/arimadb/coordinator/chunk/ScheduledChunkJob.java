@@ -14,6 +14,7 @@ import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.micrometer.core.instrument.Metrics;
 import java.util.HashSet;
 import java.util.List;
@@ -76,9 +77,12 @@ final class ScheduledChunkJob implements Job {
             state.postponeAssignment(e);
             return List.of();
         }
-        formRelayGroups(attempts.stream()
-                .filter(attempt -> !attempt.work.includesBuild())
-                .toList());
+        // A hedge goes directly, since a relay may be the cause of the stragglers.
+        if (state.getHedgeRoundCount() == 0) {
+            formRelayGroups(attempts.stream()
+                    .filter(attempt -> !attempt.work.includesBuild())
+                    .toList());
+        }
         return attempts;
     }
 
@@ -181,9 +185,6 @@ final class ScheduledChunkJob implements Job {
                 return 0;
             }
             long delayNanos = hedgePolicy.getDelayNanos(work, state);
-            if (delayNanos == NO_HEDGE) {
-                return NO_HEDGE;
-            }
             delayNanos += Math.min(preparationNanos, elapsedNanos);
             if (elapsedNanos < delayNanos) {
                 return delayNanos;
@@ -192,7 +193,10 @@ final class ScheduledChunkJob implements Job {
             excludedIds.add(getWorkerId());
             WorkerSet others = cluster.getWorkersExcept(excludedIds);
             if (others.getLiveWorkers().size() < excludedIds.size()) {
-                return NO_HEDGE;
+                // Few workers remain, but those that failed earlier in this job may have recovered.
+                return cluster.membership().getLiveWorkers().size() > 1
+                        ? delayNanos + HedgePolicy.WIDESPREAD_DELAY_NANOS
+                        : NO_HEDGE;
             }
             return placement.areAllHeld(Lists.transform(assignment.indexes(), chunks::get), others)
                     ? delayNanos
@@ -208,7 +212,7 @@ final class ScheduledChunkJob implements Job {
             }
             // Other jobs may wait for the same builds.
             return Futures.transformAsync(
-                    Futures.nonCancellationPropagating(Futures.allAsList(assignment.builds())),
+                    Futures.nonCancellationPropagating(Scheduler.collectResults(assignment.builds())),
                     _ -> sendRequest(request),
                     directExecutor());
         }

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
@@ -85,7 +84,7 @@ final class FileSweeper {
             // Throws if a worker's heartbeat has shown that the catalog was rolled back.
             var _ = context.catalog().read();
         }
-        TaskGroup.mapConcurrently(requests.entrySet(), request -> {
+        context.getScheduler().mapConcurrently(requests.entrySet(), request -> {
             try {
                 context.createStub(request.getKey(), DELETE_TIMEOUT).deleteBlocks(request.getValue());
             } catch (RuntimeException e) {

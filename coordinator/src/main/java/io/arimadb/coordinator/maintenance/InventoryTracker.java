@@ -44,6 +44,11 @@ final class InventoryTracker {
         CatalogState state = context.catalog().read();
         Set<Long> openIds = getOpenTransactionIds(state);
         Map<Integer, Inventory> refreshed = InventoryReader.readInventories(context, state, dueWorkers);
+        // A worker that does not answer must not count as a replica on the strength of an old listing.
+        dueWorkers.stream()
+                .map(WorkerStatus::id)
+                .filter(workerId -> !refreshed.containsKey(workerId))
+                .forEach(inventories::remove);
         refreshed.forEach((workerId, inventory) -> {
             Inventory previous = inventories.put(workerId, inventory);
             boolean isUnchanged = previous != null && previous.isCurrent(inventory.worker());

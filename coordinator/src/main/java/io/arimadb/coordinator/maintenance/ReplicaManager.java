@@ -49,7 +49,10 @@ final class ReplicaManager {
         releaser.releaseBlocks();
         sweeper.sweepFiles(tracker.refreshInventories());
         removeDrainedWorkers();
-        return repairer.repairReplicas(downWorkers.updateKeys(listWorkerIds(worker -> !worker.live())));
+        // A worker that sends heartbeats but cannot be listed is replaced like one that is down.
+        ReplicaView view = tracker.createView();
+        return repairer.repairReplicas(
+                downWorkers.updateKeys(listWorkerIds(worker -> !view.hasInventory(worker.id()))));
     }
 
     /** The catalog refuses a commit that names a removed worker, so earlier transactions get a grace period to finish. */

@@ -152,7 +152,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             }
             previousIndex = index;
         }
-        return Futures.transform(Futures.allAsList(items), request::addAllItems, directExecutor());
+        return Futures.transform(Scheduler.collectResults(items), request::addAllItems, directExecutor());
     }
 
     /** Reads a rounded-up length, so that passes with different history lengths share the cached values. */

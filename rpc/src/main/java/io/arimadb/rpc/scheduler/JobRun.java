@@ -1,5 +1,7 @@
 package io.arimadb.rpc.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -46,6 +48,7 @@ final class JobRun implements JobState {
     private final SettableFuture<Job> completion = SettableFuture.create();
     private final Set<Call<?>> runningCalls = new LinkedHashSet<>();
     private final Set<Integer> avoidedWorkerIds = new HashSet<>();
+    private final Multiset<Integer> timelyWorkerIds = HashMultiset.create();
     private final BitSet unassignedIndexes = new BitSet();
     private final Timer assignmentTimer = new Timer(this::assignTasks);
     private final Timer stragglerTimer = new Timer(this::hedgeStragglers);
@@ -53,7 +56,6 @@ final class JobRun implements JobState {
     /** All tasks below this index are done. */
     private int doneIndexCount;
 
-    private int stragglerCount;
     private int hedgeRoundCount;
 
     JobRun(Scheduler scheduler, Job job, Backoff backoff) {
@@ -83,8 +85,8 @@ final class JobRun implements JobState {
     }
 
     @Override
-    public int getTimelyAttemptCount() {
-        return runningCalls.size() - stragglerCount;
+    public int getTimelyWorkerCount() {
+        return timelyWorkerIds.elementSet().size();
     }
 
     @Override
@@ -137,6 +139,7 @@ final class JobRun implements JobState {
             attempt.getTaskIndexes().forEach(unassignedIndexes::clear);
             Call<?> call = new Call<>(attempt);
             runningCalls.add(call);
+            timelyWorkerIds.add(attempt.getWorkerId());
             calls.add(call);
             call.result.addListener(() -> handleEvent(() -> finishCall(call)), events);
         }
@@ -156,7 +159,7 @@ final class JobRun implements JobState {
         if (!unassignedIndexes.isEmpty() && !assignmentTimer.isRunning()) {
             assignTasks();
         }
-        if (getTimelyAttemptCount() > 0) {
+        if (getTimelyWorkerCount() > 0) {
             scheduleCheck(0);
         }
     }
@@ -205,7 +208,7 @@ final class JobRun implements JobState {
             LOGGER.debug("Worker {} is a straggler after {} ms", workerId, call.getElapsedNanos() / 1_000_000);
             call.attempt.markAsStraggler();
             call.isStraggler = true;
-            stragglerCount++;
+            timelyWorkerIds.remove(workerId);
             health.addStraggler(workerId);
             avoidedWorkerIds.add(workerId);
             releaseTasks(call);
@@ -229,8 +232,9 @@ final class JobRun implements JobState {
     private void removeCall(Call<?> call) {
         runningCalls.remove(call);
         if (call.isStraggler) {
-            stragglerCount--;
             health.removeStraggler(call.attempt.getWorkerId());
+        } else {
+            timelyWorkerIds.remove(call.attempt.getWorkerId());
         }
     }
 

@@ -10,8 +10,8 @@ public interface JobState {
 
     void clearAvoidedWorkers();
 
-    /** Returns the number of running attempts that are not stragglers. */
-    int getTimelyAttemptCount();
+    /** Returns the number of workers with a running attempt that is not a straggler. */
+    int getTimelyWorkerCount();
 
     /** Returns how many times one or more attempts became stragglers. */
     int getHedgeRoundCount();

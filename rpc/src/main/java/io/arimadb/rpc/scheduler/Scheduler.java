@@ -3,10 +3,12 @@ package io.arimadb.rpc.scheduler;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.scheduler.QuorumJob.Candidate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +49,21 @@ public final class Scheduler {
         this.executor = executor;
         this.failureDecoder = failureDecoder;
         this.health = new WorkerHealth(clock);
+    }
+
+    /** Waits for all futures, and gives their results or the first failure. {@link Futures#allAsList} logs the others. */
+    public static <T> ListenableFuture<List<T>> collectResults(
+            Collection<? extends ListenableFuture<? extends T>> futures) {
+        return Futures.whenAllComplete(futures)
+                .call(
+                        () -> {
+                            List<T> results = new ArrayList<>();
+                            for (Future<? extends T> future : futures) {
+                                results.add(Futures.getDone(future));
+                            }
+                            return results;
+                        },
+                        MoreExecutors.directExecutor());
     }
 
     public Clock getClock() {

@@ -1,0 +1,199 @@
+package io.arimadb.coordinator.simulation;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.BlockRun;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkInventory;
+import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.CopyChunksRequest;
+import io.arimadb.rpc.proto.CopyChunksResponse;
+import io.arimadb.rpc.proto.DropChunksRequest;
+import io.arimadb.rpc.proto.MergeNodeMessage;
+import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.RelayRequest;
+import io.arimadb.rpc.proto.RelayResponse;
+import io.arimadb.storage.BlockId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One worker's chunks, as chunks.proto specifies them. All rows of a chunk have the same value. */
+final class SimulatedChunkService {
+    static final int CHUNK_ROW_COUNT = 1 << 16;
+
+    private final SimulatedCluster cluster;
+    private final Map<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
+    private ProcessChunksResponse previousPassResponse;
+
+    private record StoredChunk(double value, boolean isCopy) {}
+
+    SimulatedChunkService(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** The simulation's task. Its first sum counts chunks, and its second rounds differently in each order. */
+    static TaskResult computeResult(double parameter, double value, double previousValue, double[] input) {
+        return new TaskResult(
+                new double[] {1, parameter * value},
+                List.of(new double[] {parameter, value, previousValue, input.length}));
+    }
+
+    void evictChunks() {
+        chunksById.clear();
+    }
+
+    BuildChunksResponse buildChunks(BuildChunksRequest request) {
+        cluster.loop.check(
+                request.getChunksList().stream().distinct().count() == request.getChunksCount(),
+                "progress",
+                "a build request lists a chunk twice");
+        List<Rows> fetched = new ArrayList<>();
+        for (BlockSource source : request.getSourcesList()) {
+            for (BlockRun run : source.getBlocksList()) {
+                for (int sequence : run.getSequencesList()) {
+                    BlockId blockId = new BlockId(run.getTransactionId(), sequence);
+                    if (SimulatedBlockService.isReadable(cluster, blockId, source.getWorkerIdsList())) {
+                        fetched.addAll(cluster.blockContents.get(blockId));
+                    } else if (cluster.plantedFault != PlantedFault.BUILD_SKIPS_UNREACHABLE_BLOCKS) {
+                        throw new ArimadbException(ErrorCode.UNAVAILABLE, "cannot fetch block " + blockId);
+                    }
+                }
+            }
+        }
+        BuildChunksResponse.Builder response = BuildChunksResponse.newBuilder();
+        for (PlannedChunk chunk : request.getChunksList()) {
+            double value = Rows.sumValues(
+                    fetched, BlockMessages.fromMessage(chunk.getId().getInterval()));
+            chunksById.putIfAbsent(chunk.getId(), new StoredChunk(value, false));
+            response.addFetchedByteCounts(1);
+        }
+        return response.build();
+    }
+
+    /** A pass is sometimes answered by a duplicate of the previous pass's reply. */
+    ProcessChunksResponse processChunks(ProcessChunksRequest request) {
+        ProcessChunksResponse response = computeResponse(request);
+        if (!request.hasPassId()) {
+            return response;
+        }
+        ProcessChunksResponse duplicate = previousPassResponse;
+        previousPassResponse = response;
+        if (duplicate == null || !cluster.drawDuplication()) {
+            return response;
+        }
+        return cluster.plantedFault == PlantedFault.STALE_REPLY_ACCEPTED
+                ? duplicate.toBuilder().setPassId(request.getPassId()).build()
+                : duplicate;
+    }
+
+    List<RelayResponse> relayRequests(RelayRequest relayed) {
+        RelayResponse.Builder batch = RelayResponse.newBuilder();
+        MergeTree tree = new MergeTree();
+        boolean hasDuplicates = cluster.drawDuplication();
+        relayed.getRequestsMap().forEach((workerId, partial) -> {
+            SimulatedWorker member = cluster.getWorker(workerId);
+            if (member.isRunning()) {
+                ProcessChunksResponse response = member.chunks.computeResponse(
+                        partial.toBuilder().addAllTasks(relayed.getTasksList()).build());
+                response.getNodesList().forEach(node -> addNode(tree, node, hasDuplicates));
+                batch.putResponses(workerId, response.toBuilder().clearNodes().build());
+            }
+        });
+        tree.getNodes().forEach(node -> batch.addNodes(node.toMessage()));
+        return hasDuplicates ? List.of(batch.build(), batch.build()) : List.of(batch.build());
+    }
+
+    CopyChunksResponse copyChunks(CopyChunksRequest request) {
+        SimulatedWorker source = cluster.getWorker(request.getSourceWorkerId());
+        if (!source.isRunning()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "worker " + source.id + " does not answer");
+        }
+        CopyChunksResponse.Builder response = CopyChunksResponse.newBuilder();
+        for (ChunkId id : request.getIdsList()) {
+            StoredChunk chunk = source.chunks.chunksById.get(id);
+            if (chunk != null) {
+                chunksById.putIfAbsent(id, new StoredChunk(chunk.value, true));
+            }
+            response.addCopied(chunk != null);
+        }
+        return response.build();
+    }
+
+    ChunkInventory listChunks() {
+        ChunkInventory.Builder inventory = ChunkInventory.newBuilder();
+        chunksById.forEach((id, chunk) -> {
+            var _ = chunk.isCopy ? inventory.addCopiedChunks(id) : inventory.addBuiltChunks(id);
+        });
+        return inventory.build();
+    }
+
+    Acknowledgement dropChunks(DropChunksRequest request) {
+        request.getIdsList().forEach(chunksById::remove);
+        return Acknowledgement.getDefaultInstance();
+    }
+
+    private void addNode(MergeTree tree, MergeNodeMessage message, boolean isDuplicated) {
+        MergeNode node = MergeNode.fromMessage(message);
+        if (isDuplicated && cluster.plantedFault == PlantedFault.RELAY_COUNTS_TWICE) {
+            node.results().forEach(result -> Arrays.setAll(result.sums(), i -> 2 * result.sums()[i]));
+        }
+        tree.addNode(node);
+        if (isDuplicated) {
+            tree.addNode(node);
+        }
+    }
+
+    private ProcessChunksResponse computeResponse(ProcessChunksRequest request) {
+        ProcessChunksResponse.Builder response =
+                ProcessChunksResponse.newBuilder().setPassId(request.getPassId());
+        MergeTree tree = new MergeTree();
+        StoredChunk previous = null;
+        for (ChunkItem item : request.getItemsList()) {
+            StoredChunk chunk = chunksById.get(item.getView().getId());
+            if (chunk == null) {
+                response.addMissingIndexes(item.getIndex());
+            } else if (item.hasRead()) {
+                double[] values = new double[item.getRead().getCount()];
+                Arrays.fill(values, chunk.value);
+                response.addResultsBuilder().setIndex(item.getIndex()).setValues(ChunkMessages.encodeDoubles(values));
+            } else if (item.getPass().hasHistory()) {
+                double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
+                tree.addNode(runTask(request, item, chunk.value, history[history.length - 1]));
+            } else if (item.getIndex() == 0 || previous != null) {
+                tree.addNode(runTask(request, item, chunk.value, previous == null ? 0 : previous.value));
+            }
+            previous = chunk;
+            if (!tree.getNodes().isEmpty() && cluster.drawDuplication()) {
+                break; // As when the reply has reached ChunkLimits.TARGET_MESSAGE_BYTES.
+            }
+        }
+        tree.getNodes().forEach(node -> response.addNodes(node.toMessage()));
+        return response.build();
+    }
+
+    private static MergeNode runTask(ProcessChunksRequest request, ChunkItem item, double value, double previousValue) {
+        double parameter = ChunkMessages.toTask(request.getTasks(0)).parameters()[0];
+        double[] input = ChunkMessages.decodeArrays(item.getPass().getChunkInputsList(), 1)
+                .getFirst();
+        return new MergeNode(
+                item.getIndex(),
+                1,
+                MergeNode.computeDigest(item.getView(), item.getPass().getFirstRowIndex()),
+                CHUNK_ROW_COUNT,
+                List.of(computeResult(parameter, value, previousValue, input)));
+    }
+}

@@ -1,0 +1,66 @@
+package io.arimadb.coordinator.simulation;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.ChunkDispatcher;
+import io.arimadb.coordinator.chunk.ChunkMaintenance;
+import io.arimadb.coordinator.chunk.ChunkRegistry;
+import io.arimadb.coordinator.maintenance.Maintenance;
+import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.rpc.chunk.ChunkClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The production services of one epoch. */
+final class SimulatedLeader {
+    private static final long IDLE_ROUND_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long BUSY_ROUND_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    final long epoch;
+    final ChunkRegistry registry;
+    final ChunkDispatcher dispatcher;
+    final ChunkMaintenance chunkMaintenance;
+
+    private final SimulatedCluster cluster;
+    private boolean isDeposed;
+
+    SimulatedLeader(SimulatedCluster cluster, int treeMergeWorkerCount) {
+        this.cluster = cluster;
+        epoch = cluster.catalog.getEpoch();
+        ChunkCluster chunkCluster =
+                new ChunkCluster(cluster.catalog, cluster, new ChunkClient(cluster.directory), epoch);
+        registry = new ChunkRegistry(cluster.catalog);
+        dispatcher = new ChunkDispatcher(chunkCluster, registry, treeMergeWorkerCount);
+        chunkMaintenance = new ChunkMaintenance(chunkCluster, registry);
+    }
+
+    void startBlockMaintenance() {
+        BlockPlacement placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
+        new Maintenance(cluster.catalog, cluster, cluster.directory, placement, List::of)
+                .createRounds(epoch)
+                .values()
+                .forEach(round -> cluster.loop.execute(() -> runRound(round)));
+    }
+
+    /** A running round of maintenance continues, as on a leader that has not yet learned of its successor. */
+    void depose() {
+        isDeposed = true;
+        chunkMaintenance.close();
+        dispatcher.close();
+    }
+
+    private void runRound(BooleanSupplier round) {
+        if (isDeposed) {
+            return;
+        }
+        boolean isBusy = false;
+        try {
+            isBusy = round.getAsBoolean();
+        } catch (ArimadbException e) {
+            cluster.loop.check(e.getCode() != ErrorCode.INTERNAL_ERROR, "progress", "maintenance failed: %s", e);
+        }
+        cluster.loop.schedule(isBusy ? BUSY_ROUND_DELAY_NANOS : IDLE_ROUND_DELAY_NANOS, () -> runRound(round));
+    }
+}

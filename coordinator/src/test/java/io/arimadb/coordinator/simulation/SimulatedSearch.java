@@ -1,0 +1,155 @@
+package io.arimadb.coordinator.simulation;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkReference;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.pass.ChunkSequence;
+import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.coordinator.pass.PassRunner.PassResult;
+import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.TaskResult;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Future;
+
+/** A sequence of passes over one snapshot, each of which is checked against the model of the table. */
+final class SimulatedSearch {
+    static final int PASS_COUNT = 2;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedTable table;
+    private final TableSnapshot snapshot;
+    private final long pinningTransactionId;
+    private final Duration waitTimeout;
+    private final int inputLength;
+    private final double[] expectedValues;
+
+    private ListenableFuture<PassResult> runningPass = Futures.immediateCancelledFuture();
+    private Status status = Status.RUNNING;
+    private String phase = "";
+
+    enum Status {
+        RUNNING,
+        COMPLETE,
+        TIMED_OUT
+    }
+
+    /** Each chunk gets an input of {@code inputLength} values. */
+    SimulatedSearch(SimulatedCluster cluster, SimulatedTable table, Duration waitTimeout, int inputLength) {
+        this.cluster = cluster;
+        this.table = table;
+        this.waitTimeout = waitTimeout;
+        this.inputLength = inputLength;
+        snapshot = table.getSnapshot();
+        pinningTransactionId = cluster.catalog.execute(CatalogCommands.beginTransaction(List.of(snapshot.id())));
+        expectedValues = table.intervals.stream()
+                .mapToDouble(interval -> Rows.sumValues(table.acknowledgedWrites, interval.range()))
+                .toArray();
+    }
+
+    Status getStatus() {
+        return status;
+    }
+
+    String getPhase() {
+        return phase;
+    }
+
+    /** Starts from the first pass, and abandons the passes of an earlier leader. */
+    void startOn(SimulatedLeader leader) {
+        runningPass.cancel(true);
+        List<Chunk> chunks = leader.registry.acquireChunks(snapshot, 1, table.intervals);
+        ChunkSequence sequence = new ChunkSequence(
+                Lists.transform(chunks, ChunkReference::ofWholeChunk),
+                Collections.nCopies(chunks.size(), SimulatedChunkService.CHUNK_ROW_COUNT));
+        SeriesContext context =
+                new SeriesContext(snapshot, "analyst", waitTimeout, newPhase -> phase = newPhase.toString());
+        startPass(leader, new PassRunner(leader.dispatcher, context, sequence, leader.epoch), 1);
+    }
+
+    private void startPass(SimulatedLeader leader, PassRunner runner, int passNumber) {
+        double parameter = cluster.random.nextDouble();
+        ListenableFuture<PassResult> pass = runner.startPass(List.of(new PassTask(
+                new ChunkTask(0, 1, new double[] {parameter}),
+                Collections.nCopies(expectedValues.length, new double[inputLength]))));
+        runningPass = pass;
+        pass.addListener(
+                () -> {
+                    if (!pass.equals(runningPass)) {
+                        return;
+                    }
+                    if (pass.state() != Future.State.SUCCESS) {
+                        checkFailure(pass);
+                        finish(leader, runner, Status.TIMED_OUT);
+                        return;
+                    }
+                    checkResult(pass.resultNow().results().getFirst(), parameter);
+                    if (passNumber < PASS_COUNT) {
+                        startPass(leader, runner, passNumber + 1);
+                    } else {
+                        finish(leader, runner, Status.COMPLETE);
+                    }
+                },
+                cluster.loop);
+    }
+
+    private void finish(SimulatedLeader leader, PassRunner runner, Status outcome) {
+        status = outcome;
+        leader.registry.releaseChunks(runner.sequence().getChunks());
+        cluster.catalog.execute(CatalogCommands.abortTransaction(pinningTransactionId));
+    }
+
+    private void checkFailure(Future<PassResult> pass) {
+        Object failure = pass.isCancelled() ? "canceled" : pass.exceptionNow();
+        cluster.loop.check(
+                failure instanceof ArimadbException e && e.getMessage().startsWith("timed out after waiting"),
+                "P5",
+                "a search must wait for workers until its timeout, but it ended with: %s",
+                failure);
+    }
+
+    private void checkResult(TaskResult result, double parameter) {
+        int chunkCount = expectedValues.length;
+        EventLoop loop = cluster.loop;
+        loop.check(
+                result.sums()[0] == chunkCount && result.chunkOutputs().size() == chunkCount,
+                "P2",
+                "a pass counted %s of %d chunks",
+                result.sums()[0],
+                chunkCount);
+        for (int index = 0; index < Math.min(chunkCount, result.chunkOutputs().size()); index++) {
+            double[] output = result.chunkOutputs().get(index);
+            loop.check(
+                    output[0] == parameter && output[3] == inputLength,
+                    "P2",
+                    "the result of chunk %d belongs to another pass",
+                    index);
+            loop.check(
+                    output[1] == expectedValues[index] && output[2] == (index == 0 ? 0 : expectedValues[index - 1]),
+                    "P5",
+                    "chunk %d was computed from other rows than the snapshot's",
+                    index);
+        }
+        loop.check(
+                result.sums()[1] == sumPairwise(parameter, 0, chunkCount),
+                "P2",
+                "the sum does not have the bits of the fixed merge order");
+    }
+
+    private double sumPairwise(double parameter, int firstIndex, int count) {
+        if (count == 1) {
+            return parameter * expectedValues[firstIndex];
+        }
+        int leftCount = Integer.highestOneBit(count - 1);
+        return sumPairwise(parameter, firstIndex, leftCount)
+                + sumPairwise(parameter, firstIndex + leftCount, count - leftCount);
+    }
+}

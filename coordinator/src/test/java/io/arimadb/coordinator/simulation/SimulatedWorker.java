@@ -1,0 +1,180 @@
+package io.arimadb.coordinator.simulation;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.BlockData;
+import io.arimadb.rpc.proto.BlockIdList;
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.CompactBlocksRequest;
+import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.arimadb.rpc.proto.CopyChunksRequest;
+import io.arimadb.rpc.proto.DropChunksRequest;
+import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.proto.ListChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.RelayRequest;
+import io.arimadb.rpc.proto.SegmentUsage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A worker's process: its faults, its heartbeats and the timing of its calls. */
+final class SimulatedWorker {
+    private static final long HEARTBEAT_TIMEOUT_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final long CALL_NANOS = 200_000;
+    private static final long PASS_NANOS_PER_CHUNK = 1_000_000;
+    private static final long BUILD_NANOS_PER_CHUNK = 50_000_000;
+    private static final List<SegmentUsage> SEGMENTS = List.of(SegmentUsage.newBuilder()
+            .setMemoryBudgetBytes(1L << 32)
+            .setDiskBudgetBytes(1L << 36)
+            .build());
+
+    final int id;
+    final SimulatedBlockService blocks;
+    final SimulatedChunkService chunks;
+    /** Multiplies the time of each call. */
+    double slowdownFactor = 1;
+
+    private final SimulatedCluster cluster;
+    private final NodeAddress address;
+    private final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
+    private final List<Runnable> deferredActions = new ArrayList<>();
+    private State state = State.RUNNING;
+    private long stateVersion;
+    private long bootId = 1;
+
+    private enum State {
+        RUNNING,
+        /** Answers nothing and sends no heartbeats. */
+        PAUSED,
+        /** Answers nothing, but sends heartbeats. */
+        STALLED,
+        CRASHED
+    }
+
+    SimulatedWorker(SimulatedCluster cluster, int id, NodeAddress address, String diskId) {
+        this.cluster = cluster;
+        this.id = id;
+        this.address = address;
+        blocks = new SimulatedBlockService(cluster, id, diskId);
+        chunks = new SimulatedChunkService(cluster);
+        reportStatus(true);
+    }
+
+    boolean isRunning() {
+        return state == State.RUNNING;
+    }
+
+    void crash() {
+        enterState(State.CRASHED);
+        openCalls.forEach(SimulatedCall::resetConnection);
+        openCalls.clear();
+        deferredActions.clear();
+        chunks.evictChunks();
+        blocks.recordCrash();
+        reportStatusAfter(cluster.drawLatencyNanos(), false);
+        bootId++;
+    }
+
+    void pause() {
+        if (isRunning()) {
+            enterState(State.PAUSED);
+            reportStatusAfter(HEARTBEAT_TIMEOUT_NANOS, false);
+        }
+    }
+
+    void stall() {
+        if (isRunning()) {
+            enterState(State.STALLED);
+            reportStatusAfter(0, true);
+        }
+    }
+
+    /** Restarts or resumes the worker. */
+    void recover() {
+        slowdownFactor = 1;
+        if (!isRunning()) {
+            enterState(State.RUNNING);
+            reportStatusAfter(cluster.loop.drawNanos(Duration.ofSeconds(1)), true);
+            deferredActions.forEach(cluster.loop::execute);
+            deferredActions.clear();
+        }
+    }
+
+    void receiveRequest(Object request, SimulatedCall<?, ?> call) {
+        if (state == State.CRASHED) {
+            call.resetConnection();
+            return;
+        }
+        openCalls.add(call);
+        long receivingBootId = bootId;
+        long nanos = (long) (estimateNanos(request) * slowdownFactor * cluster.random.nextDouble(0.8, 1.25));
+        cluster.loop.schedule(nanos, () -> respond(request, call, receivingBootId));
+    }
+
+    private void respond(Object request, SimulatedCall<?, ?> call, long receivingBootId) {
+        if (receivingBootId != bootId) {
+            return;
+        }
+        if (!isRunning()) {
+            deferredActions.add(() -> respond(request, call, receivingBootId));
+            return;
+        }
+        openCalls.remove(call);
+        try {
+            call.sendResponses(
+                    request instanceof RelayRequest relayed
+                            ? chunks.relayRequests(relayed)
+                            : List.of(handleRequest(request)));
+        } catch (ArimadbException e) {
+            call.sendFailure(e);
+        }
+    }
+
+    private Object handleRequest(Object message) {
+        return switch (message) {
+            case ProcessChunksRequest request -> chunks.processChunks(request);
+            case BuildChunksRequest request -> chunks.buildChunks(request);
+            case CopyChunksRequest request -> chunks.copyChunks(request);
+            case ListChunksRequest _ -> chunks.listChunks();
+            case DropChunksRequest request -> chunks.dropChunks(request);
+            case BlockData request -> blocks.writeBlock(request);
+            case CopyBlockRequest request -> blocks.copyBlock(request);
+            case CompactBlocksRequest request -> blocks.compactBlocks(request);
+            case ListBlocksRequest _ -> blocks.listBlocks();
+            case BlockIdList request -> blocks.deleteBlocks(request);
+            default -> throw new AssertionError("the simulation has no handler for " + message.getClass());
+        };
+    }
+
+    private static long estimateNanos(Object message) {
+        return CALL_NANOS
+                + switch (message) {
+                    case ProcessChunksRequest request ->
+                        request.getTasksCount() == 0 ? 0 : PASS_NANOS_PER_CHUNK * request.getItemsCount();
+                    case BuildChunksRequest request -> BUILD_NANOS_PER_CHUNK * request.getChunksCount();
+                    default -> PASS_NANOS_PER_CHUNK;
+                };
+    }
+
+    private void enterState(State newState) {
+        state = newState;
+        stateVersion++;
+    }
+
+    private void reportStatusAfter(long delayNanos, boolean isLive) {
+        long reportedVersion = stateVersion;
+        cluster.loop.schedule(delayNanos, () -> {
+            if (stateVersion == reportedVersion) {
+                reportStatus(isLive);
+            }
+        });
+    }
+
+    private void reportStatus(boolean isLive) {
+        cluster.updateStatus(new WorkerStatus(id, address, isLive, false, bootId, 1, 0, SEGMENTS));
+    }
+}
