@@ -69,7 +69,7 @@ safe, so R's definition stayed, and the PACF is NULL from its breakdown on.
 
 A histogram of all spacings is unbounded when times jitter, and a truncated one per chunk depends on the chunks. A sample
 chosen by row index has neither fault. Keys of equally spaced chunks are computed, so a regular series sends no additional
-message.
+message. It also skips the inference, which took 0.6 to 4 ms on a busy machine.
 
 Rounding each spacing to whole steps needs no phase, but gives every quarter-hour in an hourly series zero steps. Absolute
 grid times handle that, and make a row's fate depend only on its two neighbors.

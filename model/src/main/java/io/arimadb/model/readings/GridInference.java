@@ -52,8 +52,16 @@ final class GridInference {
         spacings = sample.getSpacings();
     }
 
-    static TimeGrid inferGrid(KeySample sample, KeyType keyType) {
+    static TimeGrid inferGrid(ReadingStatistics rows, KeySample sample, KeyType keyType) {
+        long step = rows.minimumStep();
+        if (step == rows.maximumStep() && !canBeMonths(step, keyType)) {
+            return new TimeGrid(Kind.FIXED, step, Math.floorMod(rows.firstKey(), step), keyType.keysPerDay, 0, "");
+        }
         return new GridInference(sample, keyType).chooseGrid();
+    }
+
+    private static boolean canBeMonths(long spacing, KeyType keyType) {
+        return keyType.keysPerDay > 0 && spacing / keyType.keysPerDay >= 27;
     }
 
     private TimeGrid chooseGrid() {
@@ -81,7 +89,7 @@ final class GridInference {
         long[] localKeys = Arrays.stream(keys).map(clock::toLocalKey).toArray();
         long dominant = findDominantSpacing();
         LongStream.of(dominant, median)
-                .filter(spacing -> keysPerDay > 0 && spacing / keysPerDay >= 27)
+                .filter(spacing -> canBeMonths(spacing, keyType))
                 .map(spacing -> Math.round((double) spacing / keysPerDay / TimeGrid.DAYS_PER_MONTH))
                 .distinct()
                 .forEach(monthCount -> scores.add(computeScore(createMonthGrid(clock, localKeys, monthCount))));

@@ -36,7 +36,7 @@ public record SeriesPlan(
             SeriesColumns columns,
             @Nullable TimeGrid modelGrid,
             BiFunction<TimeGrid, GapFill, GridStatistics> scanner) {
-        TimeGrid inferred = GridInference.inferGrid(sample, columns.keyType());
+        TimeGrid inferred = GridInference.inferGrid(rows, sample, columns.keyType());
         TimeGrid grid = modelGrid == null || modelGrid.hasSameInterval(inferred) ? inferred : modelGrid;
         if (onGap == OnGap.CONSECUTIVE || grid.kind() == TimeGrid.Kind.NONE || rows.keyCount() == 0) {
             boolean irregular = onGap != OnGap.CONSECUTIVE && rows.keyCount() > 1;

@@ -84,7 +84,7 @@ final class DiagnosticFunctions {
 
     private static List<CorrelogramLag> computeSeriesCorrelogram(FunctionCall call) {
         String differencing = call.findArgument("differencing", String.class).orElse("(0,0,0)");
-        Consumer<String> warningListener = call.scope().getContext()::sendNotice;
+        Consumer<String> warningListener = call.scope().getContext()::sendWarning;
         List<CorrelogramLag> lags = call.scope()
                 .getFits()
                 .computeSeriesCorrelogram(

@@ -78,7 +78,7 @@ final class ForecastFunctions {
                                     getLevel(call),
                                     call.findArgument("naive_period", Integer.class)
                                             .orElse(0)),
-                            call.scope().getContext()::sendNotice)));
+                            call.scope().getContext()::sendWarning)));
 
     record ForecastRow(ForecastStep step, PgType timeType, Object time, ZoneId timeZone) {
         Object castTime(PgType columnType) {
@@ -125,7 +125,7 @@ final class ForecastFunctions {
                         call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
                         getLevel(call),
                         call.findArgument("from_newest_rows", Boolean.class).orElse(false),
-                        call.scope().getContext()::sendNotice);
+                        call.scope().getContext()::sendWarning);
         ColumnVector times = new ColumnVector(forecast.timeColumnType());
         forecast.steps().forEach(step -> times.appendLong(forecast.getKey(step)));
         return forecast.steps().stream()

@@ -73,7 +73,7 @@ final class MadlibFunctions {
         if (fit.result() == null) {
             throw new ArimadbException(requireNonNull(fit.errorCode()), requireNonNull(fit.error()));
         }
-        Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendNotice);
+        Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendWarning);
         FittedModel model = fit.result().model();
         writeFitTable(transaction, modelTable, createModelColumns(model), fit);
         writeFitTable(
@@ -95,7 +95,7 @@ final class MadlibFunctions {
                         call.getArgument("steps_ahead", Integer.class),
                         ForecastFunctions.DEFAULT_LEVEL,
                         true,
-                        scope.getContext()::sendNotice);
+                        scope.getContext()::sendWarning);
         RowType<ForecastStep> columns = new RowType<ForecastStep>()
                 .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
                 .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);

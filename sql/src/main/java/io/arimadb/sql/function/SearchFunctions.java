@@ -82,7 +82,7 @@ final class SearchFunctions {
         SearchMessages.describeSearch(fits.stream()
                         .map(fit -> new SearchMessages.Fit(fit.order().toString(), fit.error(), fit.getWarning()))
                         .toList())
-                .forEach(scope.getContext()::sendNotice);
+                .forEach(scope.getContext()::sendWarning);
         return fits;
     }
 

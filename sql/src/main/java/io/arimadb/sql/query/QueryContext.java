@@ -22,4 +22,9 @@ public interface QueryContext {
 
     /** Sends a NOTICE to the client immediately. */
     void sendNotice(String message);
+
+    /** As {@link #sendNotice}, for a message that bears on the result. A session sends it as a WARNING. */
+    default void sendWarning(String message) {
+        sendNotice(message);
+    }
 }

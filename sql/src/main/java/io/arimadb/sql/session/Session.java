@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session implements QueryContext, AutoCloseable {
     private static final String SUCCESS_SQL_STATE = "00000";
+    private static final String WARNING_SQL_STATE = "01000";
 
     private final Backend backend;
     private final ClientChannel channel;
@@ -181,6 +182,11 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public void sendNotice(String message) {
         sendReport(Severity.NOTICE, SUCCESS_SQL_STATE, message);
+    }
+
+    @Override
+    public void sendWarning(String message) {
+        sendReport(Severity.WARNING, WARNING_SQL_STATE, message);
     }
 
     private void sendReport(Severity severity, String sqlState, String message) {

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's answers on series with gaps and irregular times. The model's tests compare its own with R's. */
 class MissingReadingsTest {
-    private record Result(List<String> values, List<String> notices) {
+    private record Result(List<String> values, List<String> warnings) {
         double[] toDoubles() {
             return values.stream().mapToDouble(Double::parseDouble).toArray();
         }
@@ -64,7 +64,7 @@ class MissingReadingsTest {
                             + chunkRows + ", time_to => " + lastKey + ")");
             String fitId = fit.values.getFirst();
 
-            assertThat(fit.notices).containsOnlyOnce(fitted.plan().warning());
+            assertThat(fit.warnings).containsOnlyOnce(fitted.plan().warning());
             assertThat(fitted.plan().warning()).contains("gap after time", "is off the interval of 100");
             assertThat(fit.toDoubles()[1]).isEqualTo((double) early.getValues().getRowCount());
             assertThat(fit.toDoubles()[2]).isCloseTo(model.getLogLikelihood(), withinPercentage(1e-6));
@@ -113,7 +113,7 @@ class MissingReadingsTest {
                             + ", 3, from_newest_rows => true)");
 
             assertThat(forecast.toDoubles()).containsExactly(new double[] {612, 0, 613, 1, 614, 2}, within(0.0));
-            assertThat(forecast.notices)
+            assertThat(forecast.warnings)
                     .singleElement()
                     .asString()
                     .contains("gap after time 599", "7 missing readings");
@@ -137,8 +137,7 @@ class MissingReadingsTest {
                     query(session, "SELECT model FROM arima_fit('%s', 'value', '(0..3,1,0..2)') WHERE rank = 1");
 
             assertThat(result.values).isEmpty();
-            assertThat(result.notices)
-                    .filteredOn(notice -> notice.contains("duplicate"))
+            assertThat(result.warnings)
                     .singleElement()
                     .asString()
                     .contains("all 12 orders failed", "column \"zone\"")
@@ -181,8 +180,10 @@ class MissingReadingsTest {
                     result.values.add(rows.getString(column));
                 }
             }
-            for (SQLWarning notice = statement.getWarnings(); notice != null; notice = notice.getNextWarning()) {
-                result.notices.add(notice.getMessage());
+            for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
+                if ("01000".equals(warning.getSQLState())) {
+                    result.warnings.add(warning.getMessage());
+                }
             }
         }
         return result;
