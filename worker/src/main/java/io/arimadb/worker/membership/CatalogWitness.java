@@ -1,25 +1,23 @@
 package io.arimadb.worker.membership;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import io.grpc.stub.StreamObserver;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Remembers how far the catalog has progressed, so that coordinators whose disks were rolled back learn it from this
  * worker. A thread of its own saves the position, since a slow disk must not delay heartbeats.
  */
 public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplBase implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CatalogWitness.class);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
 
     private final Path file;
@@ -57,18 +55,17 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     }
 
     private void savePositions(CatalogPosition initialPosition) {
-        CatalogPosition savedPosition = initialPosition;
+        AtomicReference<CatalogPosition> savedPosition = new AtomicReference<>(initialPosition);
+        GuardedTask saving = new GuardedTask("save the catalog position", () -> {
+            CatalogPosition position = latestPosition;
+            if (!position.equals(savedPosition.get())) {
+                CatalogPositions.FILE_FORMAT.replaceFile(file, position);
+                savedPosition.set(position);
+            }
+        });
         for (boolean isClosed = false; !isClosed; ) {
             isClosed = Uninterruptibles.awaitUninterruptibly(closed, SAVE_INTERVAL);
-            CatalogPosition position = latestPosition;
-            try {
-                if (!position.equals(savedPosition)) {
-                    CatalogPositions.FILE_FORMAT.replaceFile(file, position);
-                    savedPosition = position;
-                }
-            } catch (IOException e) {
-                LOGGER.debug("Cannot save the catalog position in {}", file, e);
-            }
+            saving.run();
         }
     }
 }
