@@ -1,10 +1,15 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.io.MoreFiles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.MessageFile;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -60,26 +65,29 @@ record CatalogFiles(Path directory) {
         Path source = getRaftDirectory();
         Path target = createBackupPath(label);
         for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
-            // Closing any descriptor of the lock file would release this process's lock on it.
-            if (!path.equals(getLockFile())) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
+            Files.copy(path, target.resolve(source.relativize(path)));
         }
         syncTree(target);
         return target;
     }
 
-    /** Returns the file that Ratis locks while it runs. */
-    Path getLockFile() {
-        return getGroupDirectory().resolve("in_use.lock");
+    /** Excludes other coordinators and recoveries until the result is closed. Ratis's own lock comes after the repair. */
+    Closeable lockDirectory() throws IOException {
+        FileChannel channel =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a coordinator or a recovery is running in %s; stop it first".formatted(directory));
+        }
+        return channel;
     }
 
     /** Syncs {@code root}, which is in the catalog's directory, with everything in it. */
     void syncTree(Path root) throws IOException {
         for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(root)) {
-            if (!path.equals(getLockFile())) {
-                MessageFile.syncPath(path);
-            }
+            MessageFile.syncPath(path);
         }
         MessageFile.syncPath(directory);
     }

@@ -8,11 +8,10 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogPosition;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -22,16 +21,13 @@ import java.time.temporal.ChronoUnit;
  */
 public final class OfflineRecovery implements AutoCloseable {
     private final CatalogFiles files;
-    private final FileChannel lockChannel;
+    private final Closeable lock;
     private final StoredLog log;
     private final CatalogState survivingState;
 
-    private OfflineRecovery(CatalogFiles files, FileChannel lockChannel) throws IOException {
+    private OfflineRecovery(CatalogFiles files, Closeable lock) throws IOException {
         this.files = files;
-        this.lockChannel = lockChannel;
-        if (lockChannel.tryLock() == null) {
-            throw createRefusal("the coordinator of %s is running; stop all coordinators first", files);
-        }
+        this.lock = lock;
         log = new StoredLog(files);
         survivingState = log.replayEntries();
         if (survivingState.getClusterId().isEmpty()) {
@@ -45,12 +41,11 @@ public final class OfflineRecovery implements AutoCloseable {
         if (!Files.isDirectory(files.getGroupDirectory())) {
             throw createRefusal("%s holds no catalog; expected the --data-dir of one coordinator", files);
         }
-        FileChannel lockChannel =
-                FileChannel.open(files.getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        Closeable lock = files.lockDirectory();
         try {
-            return new OfflineRecovery(files, lockChannel);
+            return new OfflineRecovery(files, lock);
         } catch (IOException | RuntimeException e) {
-            lockChannel.close();
+            lock.close();
             throw e;
         }
     }
@@ -95,7 +90,7 @@ public final class OfflineRecovery implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        lockChannel.close();
+        lock.close();
     }
 
     private static ArimadbException createRefusal(String format, CatalogFiles files) {

@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,6 +159,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         peers.close();
         monitor.close();
         node.close();
+    }
+
+    RaftServer.Division getDivision() {
+        return node.getDivision();
     }
 
     CoordinatorStatus getStatus() {

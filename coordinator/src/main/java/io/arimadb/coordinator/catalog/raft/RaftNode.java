@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +63,6 @@ final class RaftNode implements AutoCloseable {
     private final CoordinatorConfig config;
     private final PeerClient peers;
     private final CatalogFiles files;
-    private final Optional<CatalogPosition> recovery;
     private final RollbackGuard rollbackGuard;
     private final StallGuard stallGuard;
     private final Consumer<CatalogState> stateListener;
@@ -76,9 +76,11 @@ final class RaftNode implements AutoCloseable {
     private final AtomicLong lastCallId = new AtomicLong();
     private final RpcServer rpcServer;
     private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
+    private @Nullable Closeable directoryLock;
+    private volatile Optional<CatalogPosition> recovery = Optional.empty();
     private volatile RaftServer.@Nullable Division division;
 
-    /** Binds the port first, so that a second process with the same settings fails before it touches the log. */
+    /** Binds the port, but does not touch the log before {@link #openLog}. */
     RaftNode(
             CoordinatorConfig config,
             PeerClient peers,
@@ -95,7 +97,6 @@ final class RaftNode implements AutoCloseable {
         MessageFile.createDirectories(directory);
         files = new CatalogFiles(directory.toRealPath());
         history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
-        recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
         rollbackGuard =
                 new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
         admission = new Admission(history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry);
@@ -121,6 +122,8 @@ final class RaftNode implements AutoCloseable {
     }
 
     void openLog() throws IOException {
+        directoryLock = files.lockDirectory();
+        recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
         LogRecovery logRecovery = new LogRecovery(files, history, config);
         LogSyncer syncer = logRecovery.prepareLog();
         try {
@@ -163,10 +166,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     RaftServer.Division getDivision() {
-        return findDivision()
-                .orElseThrow(() -> new ArimadbException(
-                        ErrorCode.UNAVAILABLE,
-                        "the catalog of coordinator %d is not running".formatted(config.coordinatorId())));
+        return findDivision().orElseThrow(this::createStoppedFailure);
     }
 
     RollbackGuard getRollbackGuard() {
@@ -310,7 +310,7 @@ final class RaftNode implements AutoCloseable {
         rpcServer.close();
         handlerThreads.shutdown();
         stallGuard.close();
-        try {
+        try (var _ = directoryLock) {
             if (division != null) {
                 division.getRaftServer().close();
                 saveHistory();
@@ -374,10 +374,22 @@ final class RaftNode implements AutoCloseable {
         return Acknowledgement.getDefaultInstance();
     }
 
-    private static TermIndex getLastEntry(RaftServer.Division division) {
-        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    private ArimadbException createStoppedFailure() {
+        return new ArimadbException(
+                ErrorCode.UNAVAILABLE,
+                "the catalog of coordinator %d is not running".formatted(config.coordinatorId()));
+    }
+
+    private TermIndex getLastEntry(RaftServer.Division current) {
+        SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
         TermIndex snapshotEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
-        TermIndex logEntry = division.getRaftLog().getLastEntryTermIndex();
+        TermIndex logEntry;
+        try {
+            logEntry = current.getRaftLog().getLastEntryTermIndex();
+        } catch (IllegalStateException _) {
+            // A restart has closed the log since the caller found the server alive.
+            throw createStoppedFailure();
+        }
         return logEntry == null || logEntry.getIndex() < snapshotEntry.getIndex() ? snapshotEntry : logEntry;
     }
 

@@ -1,9 +1,11 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.OpenTransaction;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +110,16 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         });
 
         assertThatThrownBy(command::join).hasMessageContaining("canceled");
+    }
+
+    @Test
+    void statusOfAClosingLogIsUnavailableAndNotAnInternalError() throws IOException {
+        startCluster(1);
+        RaftServer.Division division = cluster.getCatalog(0).getDivision();
+
+        division.getRaftLog().close();
+
+        assertRefused(ErrorCode.UNAVAILABLE, "is not running", cluster.getCatalog(0)::getStatus);
     }
 
     @Test
