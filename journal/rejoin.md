@@ -52,6 +52,9 @@ and refused all writes for good, and its "atomic" term file was renamed into pla
 would have hit all coordinators at once. A coordinator now restarts Ratis after a failed write, and replaces a truncated
 term file with a higher term.
 
+Ratis also closes its log after a failed write while the server reports itself alive, which reached clients as an internal
+error. A closed log now counts as a stopped server.
+
 ## An election on a full disk
 
 A single coordinator on a 200 MiB file system was given a file that filled it. The log write failed, the Raft server was

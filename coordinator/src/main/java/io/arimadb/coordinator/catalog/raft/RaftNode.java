@@ -142,7 +142,7 @@ final class RaftNode implements AutoCloseable {
     /** Ratis refuses all writes after one has failed, such as on a full disk. That write may have left a torn entry. */
     void restartIfFailed() throws IOException {
         RaftServer.Division current = requireNonNull(division);
-        if (!current.getInfo().isAlive()
+        if (findDivision().isEmpty()
                 || ((RaftStateMachine) current.getStateMachine()).hasLogFailed()
                 || hasElectionFailed(current)) {
             checkWritable();
@@ -320,8 +320,11 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
+    /** After a failed write, Ratis closes the log and leaves the server alive. */
     private Optional<RaftServer.Division> findDivision() {
-        return Optional.ofNullable(division).filter(current -> current.getInfo().isAlive());
+        return Optional.ofNullable(division)
+                .filter(current ->
+                        current.getInfo().isAlive() && current.getRaftLog().isOpened());
     }
 
     private void startServer(LogSyncer syncer) throws IOException {
@@ -387,7 +390,7 @@ final class RaftNode implements AutoCloseable {
         try {
             logEntry = current.getRaftLog().getLastEntryTermIndex();
         } catch (IllegalStateException _) {
-            // A restart has closed the log since the caller found the server alive.
+            // The log was closed after the caller found it open.
             throw createStoppedFailure();
         }
         return logEntry == null || logEntry.getIndex() < snapshotEntry.getIndex() ? snapshotEntry : logEntry;
