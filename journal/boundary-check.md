@@ -63,8 +63,7 @@ On 7 chunks it agreed to 1e-11. A higher limit might now be safe, but was not te
 Ordinary orders keep their single pass. Of 64 difficult cases at 1e5 rows, 5 were probed. Probing costs four evaluations,
 8 to 16 passes in those cases. Each chunk's result grew by one double.
 
-## Not built
+## Outcome
 
-- Compensated arithmetic in the MA filters, which should remove the noise, and with it these failures.
-- Stopping early once steps are noise. One failing (3,2,3) case on 5e5 rows took 148 s for its three fits.
-- A probe of the log-likelihood. Its largest difference was 0.05, at 5e7 rows: about 1e-9 relative.
+Refusing fits that have an estimate was the wrong remedy, and the probes missed the rounding of under-differenced fits.
+[Compensated arithmetic](compensated-arithmetic.md) replaced them. The estimate of option 3 now selects the fits that use it.
