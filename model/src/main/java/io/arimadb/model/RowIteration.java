@@ -1,5 +1,6 @@
 package io.arimadb.model;
 
+import java.util.Arrays;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.optimizer.NewtonOptimizer;
@@ -60,7 +61,7 @@ public final class RowIteration {
         return minimize(objectiveFactory, rowCount, transform, startPoint, hessians, listener, MAX_STEP_COUNT);
     }
 
-    /** Takes at most {@code maxStepCount} steps. */
+    /** Takes at most {@code maxStepCount} steps, apart from those that a restart discards. */
     public static Result minimize(
             Function<PassListener, Objective> objectiveFactory,
             long rowCount,
@@ -76,7 +77,11 @@ public final class RowIteration {
         int stepCount = minimum.stepCount();
         if (!minimum.converged() && stepCount < maxStepCount) {
             objective.enableCompensation();
-            minimum = NewtonOptimizer.minimize(objective, transform, minimum.point(), maxStepCount - stepCount);
+            // The step at which doubles fail depends on the chunking. The zero start is far from a minimum, so that step
+            // could decide which one it reaches, unless the whole path is repeated.
+            minimum = Arrays.stream(startPoint).allMatch(coordinate -> coordinate == 0)
+                    ? NewtonOptimizer.minimize(objective, transform, startPoint, maxStepCount)
+                    : NewtonOptimizer.minimize(objective, transform, minimum.point(), maxStepCount - stepCount);
             stepCount += minimum.stepCount();
         }
         return new Result(

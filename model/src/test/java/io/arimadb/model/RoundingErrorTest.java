@@ -1,5 +1,7 @@
 package io.arimadb.model;
 
+import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.generator.SeriesGenerator;
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static io.arimadb.model.FitAssertions.fitChunked;
@@ -30,6 +32,16 @@ class RoundingErrorTest {
     @ValueSource(strings = {"(1,2,2)", "(0,3,3)", "(0,1,1)(0,1,1)[12]"})
     void completesOnRepeatedUnitRoots(String order) {
         assertFitsAgree(simulateNoiseFromZero(ROW_COUNT, 1), order, 200);
+    }
+
+    @Test
+    void zeroStartReachesTheSameMinimumWheneverItSwitchesPrecision() {
+        double[] values = new double[7787];
+        new SeriesGenerator(new SeriesSpec(values.length, List.of(), 2, List.of(), 0, 1, 1727, false, false)).generateValues(values, values.length);
+        FitOptions options = FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO);
+        for (String order : List.of("(0,0,4)", "(0,0,5)")) {
+            assertRelativelyClose(order, fitChunked(values, order, options, 9).coefficients(), fitSequential(values, order, options).coefficients(), TOLERANCE);
+        }
     }
 
     @Test
