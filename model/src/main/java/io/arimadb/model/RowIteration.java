@@ -1,12 +1,12 @@
 package io.arimadb.model;
 
-import java.util.Arrays;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.optimizer.NewtonOptimizer;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.optimizer.RoundingCheck;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +77,8 @@ public final class RowIteration {
         int stepCount = minimum.stepCount();
         if (!minimum.converged() && stepCount < maxStepCount) {
             objective.enableCompensation();
-            // The step at which doubles fail depends on the chunking. The zero start is far from a minimum, so that step
+            // The step at which doubles fail depends on the chunking. The zero start is far from a minimum, so that
+            // step
             // could decide which one it reaches, unless the whole path is repeated.
             minimum = Arrays.stream(startPoint).allMatch(coordinate -> coordinate == 0)
                     ? NewtonOptimizer.minimize(objective, transform, startPoint, maxStepCount)

@@ -1,7 +1,5 @@
 package io.arimadb.model;
 
-import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.generator.SeriesGenerator;
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static io.arimadb.model.FitAssertions.fitChunked;
@@ -10,6 +8,8 @@ import static io.arimadb.model.TestSeries.simulateArma;
 import static io.arimadb.model.TestSeries.simulateArma22;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,10 +37,15 @@ class RoundingErrorTest {
     @Test
     void zeroStartReachesTheSameMinimumWheneverItSwitchesPrecision() {
         double[] values = new double[7787];
-        new SeriesGenerator(new SeriesSpec(values.length, List.of(), 2, List.of(), 0, 1, 1727, false, false)).generateValues(values, values.length);
+        new SeriesGenerator(new SeriesSpec(values.length, List.of(), 2, List.of(), 0, 1, 1727, false, false))
+                .generateValues(values, values.length);
         FitOptions options = FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO);
         for (String order : List.of("(0,0,4)", "(0,0,5)")) {
-            assertRelativelyClose(order, fitChunked(values, order, options, 9).coefficients(), fitSequential(values, order, options).coefficients(), TOLERANCE);
+            assertRelativelyClose(
+                    order,
+                    fitChunked(values, order, options, 9).coefficients(),
+                    fitSequential(values, order, options).coefficients(),
+                    TOLERANCE);
         }
     }
 

@@ -45,17 +45,8 @@ public final class ParameterTransform {
     /** The factor from a polynomial's Durbin-Levinson coefficient, or the mean's coordinate, to the coefficient. */
     private final double[] scales;
 
-    /**
-     * The feasible region.
-     *
-     * @param arMargin the least distance of an AR partial autocorrelation from -1 and 1
-     * @param maMargin the same for the MA polynomials
-     * @param maRootRadius shrinks the MA polynomials' inverse roots into a disc of this radius; 1 leaves them unchanged
-     */
-    public record Region(double arMargin, double maMargin, double maRootRadius) {}
-
-    public ParameterTransform(
-            Order order, boolean includeMean, double sampleMean, double standardDeviation, Region region) {
+    private ParameterTransform(
+            Order order, boolean includeMean, double sampleMean, double standardDeviation, long rowCount) {
         this.meanIndex = order.getCoefficientCount();
         this.sampleMean = sampleMean;
         this.standardDeviation = standardDeviation;
@@ -67,24 +58,18 @@ public final class ParameterTransform {
         Arrays.fill(scales, 0, meanIndex, 1);
         Arrays.fill(scales, meanIndex, scales.length, standardDeviation);
         bounds = new double[scales.length];
-        double margin = Math.min(region.arMargin(), MAX_MARGIN);
+        double margin = Math.min(1.0 / rowCount, MAX_MARGIN);
         Arrays.fill(bounds, 0, meanIndex, toBound(margin));
         Arrays.fill(bounds, meanIndex, bounds.length, MAX_MEAN_COORDINATE);
         // The lag-1 autocorrelation of a trending series is within about 1 / rowCount^2 of 1.
         arPolynomials.forEach(polynomial -> bounds[polynomial.offset()] = toBound(margin * margin));
-        for (Polynomial polynomial : maPolynomials) {
-            for (int i = polynomial.offset(); i < polynomial.getEnd(); i++) {
-                bounds[i] = toBound(Math.min(region.maMargin(), MAX_MARGIN));
-                scales[i] = -StrictMath.pow(region.maRootRadius(), polynomial.getLag(i));
-            }
-        }
+        maPolynomials.forEach(polynomial -> Arrays.fill(scales, polynomial.offset(), polynomial.getEnd(), -1));
     }
 
     /** Creates the transform for a differenced series of {@code rowCount} rows with the given sample moments. */
     public static ParameterTransform create(
             Order order, boolean includeMean, double sampleMean, double standardDeviation, long rowCount) {
-        return new ParameterTransform(
-                order, includeMean, sampleMean, standardDeviation, new Region(1.0 / rowCount, 1.0 / rowCount, 1));
+        return new ParameterTransform(order, includeMean, sampleMean, standardDeviation, rowCount);
     }
 
     public int getDimension() {

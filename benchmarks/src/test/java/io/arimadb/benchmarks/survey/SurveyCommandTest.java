@@ -1,0 +1,24 @@
+package io.arimadb.benchmarks.survey;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.cli.Main;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A seeded sample of the survey. Its findings, each with a command that reproduces it, are in the standard output. */
+class SurveyCommandTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--cases 30 --max-rows 3000",
+                "--cases 30 --max-rows 3000 --initial-values zero",
+                "--cases 1 --kinds AR --seed 2 --min-rows 3000 --max-rows 3000 --orders (4,2,5) --chunk-rows 250",
+                "--cases 1 --kinds TREND --seed 5 --min-rows 3e4 --max-rows 3e4 --orders (4,0,2) --chunk-rows 2500",
+                "--cases 1 --kinds TWICE_INTEGRATED --min-rows 2e4 --max-rows 2e4 --orders (0,0,5) --chunk-rows 1666"
+            })
+    void meetsEveryTarget(String arguments) {
+        assertThat(Main.createCommandLine(new SurveyCommand()).execute(("--threads 2 " + arguments).split(" ")))
+                .isZero();
+    }
+}

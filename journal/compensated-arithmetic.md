@@ -1,0 +1,48 @@
+# Compensated arithmetic
+
+## Problem
+
+Rounding error depends on the chunking. In doubles it made some fits wrong and others fail:
+
+- (3,0,0) on a twice-integrated series of 2e5 rows had a mean that was 2.2e-6 from the sequential fit's.
+- The [probes](boundary-check.md) refused (2,2,3) on white noise after 10 zeros in 19 of 24 chunked fits at 3e5 rows,
+  although the sequential fit completed.
+- (2,0,1) and (3,0,2) on a random walk with drift of 1.1e6 rows failed on 6 of 6 seeds.
+
+## Options
+
+1. **Refuse more fits.** Rejected: the rows determine these models.
+2. **Double-double for every fit.** Rejected for its cost, below.
+3. **Double-double once an estimate says that rounding affects the step.** Chosen. The estimate may be pessimistic, since a
+   false alarm now costs time instead of a fit, so the probes are gone.
+
+The coefficients are double-double too. On a trend of 1e6 rows the AR polynomial at 1 is about 3e-10, and the mean is inversely
+proportional to it, so rounding a coefficient to a double moves the mean in its sixth or seventh digit. An evaluation in
+doubles is moved from the rounded coefficients to the exact ones by its own gradient and Hessian.
+
+The merge tree adds doubles. Compensated sums therefore return with each chunk's end state, and the coordinator adds them.
+That doubles the traffic of a corrected pass, roughly, and changes nothing for other tasks. Fixed-point bins would survive the
+tree, but take about 66 doubles a sum.
+
+## Cost
+
+An evaluation of (2,1,2) with the Hessian and an MA root at 1 - 1e-5, on 2^20 rows in one thread. The machine was overloaded,
+so these best CPU times are noisy.
+
+| ns/row | Doubles | Compensated |
+|---|---|---|
+| One chunk, 8 lanes, two sweeps | 6 to 15 | 41 to 48 |
+| Sequential | 9 | 134 |
+
+The compensated kernels run one filter at a time. Generating fused loops for them was not tried.
+
+From the zero start, over `(0..5,0..2,0..5)` on two seeds of 1e4 rows, 9 of 216 fits switched on an AR(1) series, 29 on a
+trend and 43 on a twice-integrated series. Of 48 fits of `(0..3,0..1,0..2)` on 1e6 rows of AR(1), none did.
+
+## Where to continue after the switch
+
+The first version continued from the current point, with a new trust region. Its estimate includes the boundary mismatch,
+so a chunked fit switches earlier than the sequential one, and the paths then differ by far more than rounding. From the zero
+start, (4,2,5) on 5.6e5 rows of white noise and (0,0,4) on 7,787 twice-integrated rows each reached two different minima. A fit
+from zero now repeats its whole path in compensated arithmetic. Other starts continue: either they are next to their minimum,
+or they run on the canonical tiles, whose rounding is the same for every fit.
