@@ -66,8 +66,9 @@ for each pair of types (`ts > 4.5`, a date against a timestamp, a bound beyond b
 
 ## PostgreSQL's results
 
-DuckDB's functions are allow-listed, and those that differ are macros in SQL resources. A differential test against a
-real PostgreSQL server drove these corrections.
+This was the first design, which [query-translation.md](query-translation.md) replaced. DuckDB's functions were
+allow-listed, and those that differed were macros. A fixed list of queries, compared with a real PostgreSQL server, drove
+these corrections.
 
 - **Sums.** `sum(integer) / count(*)` truncates and `sum(bigint) / count(*)` does not, but DuckDB gives both sums one
   type. The first fix cast the sum in a macro overloaded on `min(x)`. It failed: DuckDB resolves an overload as if an
@@ -87,4 +88,4 @@ real PostgreSQL server drove these corrections.
 A `FROM` list of 20,000 tables ended the process with a segmentation fault in DuckDB's parser. A name with 20,000
 qualifiers and a chain of 15,000 unions did not return either. Token-level limits now refuse these before parsing, and
 session threads have 32 MiB of stack. Macros expand exponentially when nested (16 nested `nullif` calls took 10 s), so
-their depth is limited to 8. These limits cover the cases that were tried; DuckDB still shares the coordinator's process.
+the depth of catalog macros is limited to 8, and the text of a translated expression to 2 MiB. These limits cover the cases that were tried; DuckDB still shares the coordinator's process.

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 /** The dates and timestamps that PostgreSQL reads although they are not in ISO 8601 form. */
 final class DateTimeWords {
     private static final Pattern UNSUPPORTED = Pattern.compile(
-            "now|[+-]?infinity|\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d.*|.*(?:\\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+[-, ]|[\\d ](?:am|pm|bc)\\b).*");
+            "now|[+-]?infinity|\\d{8}t\\d{4,6}.*|\\d{4}[-.]\\d{3}|\\d\\d?[-/.]\\d\\d?[-/.]\\d\\d.*|.*(?:\\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+[-, ]|[\\d ](?:am|pm|bc)\\b).*");
 
     private DateTimeWords() {}
 

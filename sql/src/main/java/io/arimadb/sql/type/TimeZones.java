@@ -10,6 +10,7 @@ import io.arimadb.common.ErrorCode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -57,6 +58,10 @@ public final class TimeZones {
         String id = IDS_BY_LOWER_CASE.get(Ascii.toLowerCase(name));
         if (id != null) {
             return Optional.of(ZoneId.of(id));
+        }
+        // The time zone database also has these three as names, but the JDK omits them.
+        if (Set.of("EST", "MST", "HST").contains(Ascii.toUpperCase(name))) {
+            return Optional.ofNullable(OFFSETS_BY_ABBREVIATION.get(Ascii.toUpperCase(name)));
         }
         Matcher matcher = POSIX_OFFSET.matcher(name);
         if (!matcher.matches()) {

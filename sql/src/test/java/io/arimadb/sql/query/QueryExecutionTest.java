@@ -10,7 +10,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,28 @@ class QueryExecutionTest extends SqlTestBase {
     }
 
     @Test
+    void keepsNowConstantWithinATransaction() throws SQLException {
+        connection.setAutoCommit(false);
+        List<String> first = queryRows("SELECT now()");
+        execute("SELECT pg_sleep(0.002)");
+        assertThat(queryRows("SELECT now()")).isEqualTo(first);
+        connection.commit();
+        assertThat(queryRows("SELECT now()")).isNotEqualTo(first);
+    }
+
+    /** The JDK's rules and those inside DuckDB differ for this zone and date. */
+    @Test
+    void printsAndComputesWithTheSameZoneRules() throws SQLException {
+        execute("SET TIME ZONE 'America/Vancouver'");
+        ZonedDateTime expected = Instant.parse("2028-01-10T20:00:00Z").atZone(ZoneId.of("America/Vancouver"));
+        String text = expected.format(DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ssx"));
+
+        assertThat(queryRows("SELECT t, t::text, extract(hour FROM t) FROM to_timestamp(%d) t"
+                        .formatted(expected.toEpochSecond())))
+                .containsExactly(text + "|" + text + "|" + expected.getHour());
+    }
+
+    @Test
     void scansManyChunksWithNulls() throws SQLException {
         execute(
                 "CREATE TABLE t AS SELECT g AS ts, nullif(g % 3, 0)::float8 AS value, nullif(g % 5, 0)::text AS label FROM generate_series(1, 30000) g");
@@ -93,7 +119,12 @@ class QueryExecutionTest extends SqlTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT sum(g) FROM generate_series(1, 1000000000000000) g", "SELECT pg_sleep(100000)"})
+    @ValueSource(
+            strings = {
+                "SELECT sum(g) FROM generate_series(1, 1000000000000000) g",
+                "SELECT pg_sleep(100000)",
+                "SELECT repeat('a', 200) ~ '(.*)(.*)(.*)(.*)(.*)(.*)(.*)(.*)\\1b'"
+            })
     void cancelsARunningQuery(String sql) throws SQLException {
         try (var statement = connection.createStatement()) {
             CompletableFuture<?> failure =
@@ -126,6 +157,11 @@ class QueryExecutionTest extends SqlTestBase {
     @ValueSource(
             strings = {
                 "SELECT '{}'::jsonb",
+                "SELECT json_agg(1)",
+                "SELECT date 'Jan 5, 2024'",
+                "SELECT to_char(1, 'L9')",
+                "SELECT 1 ORDER BY 1 FETCH FIRST ROW WITH TIES",
+                "SELECT string_agg('a', g::text) FROM generate_series(1, 2) g",
                 "SELECT ARRAY[[1], [2]]",
                 "SELECT ROW(1, 2)",
                 "SELECT 'a' SIMILAR TO 'a'",

@@ -188,3 +188,6 @@ SELECT 1 IN (SELECT unnest(NULL::int[])), 1 = ANY (NULL::int[]), 'a' NOT LIKE AL
 WITH RECURSIVE r(n, x) AS (SELECT 1, 10.0 UNION ALL SELECT n + 1, x * 1.05 FROM r WHERE n < 4) SELECT * FROM r;
 SELECT CASE WHEN total > 9 THEN to_date('x', 'YYYY') END, 1 AS one, 'a' FROM days GROUP BY 1, 2, 3;
 SELECT mode() WITHIN GROUP (ORDER BY true), mode() WITHIN GROUP (ORDER BY ts DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY 0.5), (NULL::int[])[1], NULL::int[] @> '{NULL}' FROM readings;
+SELECT (SELECT x FROM (VALUES (1)) a(k), (SELECT k AS x) b), (SELECT x FROM (VALUES (1)) a(k), LATERAL (SELECT k AS x) b) FROM (VALUES (2)) o(k);
+SELECT 1 << 31, -1 << 2, -8 >> 1, 1::bigint << 33, upper('straße'), ltrim(E'\u00a0a'), quote_ident('select'), lpad('a', 5, ''), to_timestamp(1.0000005);
+SELECT to_char(0.1::float8 + 0.2, '0.00000000000000000'), to_char(1.1::real, '9.99999999'), substring('aab' FROM 'a*(?:ab)?');

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.builtin;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import io.arimadb.common.ArimadbException;
@@ -22,16 +23,19 @@ final class NumberTemplates {
 
     /** Formats the decimal number that {@code text} holds, rounding ties away from zero. */
     public static String formatDecimal(String text, String template) {
-        return formatNumber(new BigDecimal(text), false, template);
+        return formatNumber(new BigDecimal(text), Integer.MAX_VALUE, template);
     }
 
-    /** Rounds the binary value, and keeps the sign of a result that rounds to zero. */
-    public static String formatDouble(double value, String template) {
+    /** Rounds the binary value to at most {@code maxDigitCount} digits, and keeps the sign of a result that rounds to zero. */
+    public static String formatDouble(double value, int maxDigitCount, String template) {
         return formatNumber(
-                Double.isFinite(value) ? new BigDecimal(value) : NumericFunctions.toDecimal(value), true, template);
+                Double.isFinite(value) ? new BigDecimal(value) : NumericFunctions.toDecimal(value),
+                maxDigitCount,
+                template);
     }
 
-    private static String formatNumber(BigDecimal value, boolean isBinary, String template) {
+    private static String formatNumber(BigDecimal value, int maxDigitCount, String template) {
+        boolean isBinary = maxDigitCount < Integer.MAX_VALUE;
         Matcher parts = TEMPLATE.matcher(template);
         if (!parts.matches() || DIGIT_POSITION.matchesNoneOf(template)) {
             throw new ArimadbException(
@@ -41,7 +45,9 @@ final class NumberTemplates {
         }
         boolean isCompact = !parts.group("fill").isEmpty();
         String integerPattern = parts.group("integer");
-        String fractionPattern = Strings.nullToEmpty(parts.group("fraction"));
+        int maxFractionLength = Math.max(
+                0, maxDigitCount - value.setScale(0, RoundingMode.HALF_EVEN).precision());
+        String fractionPattern = Ascii.truncate(Strings.nullToEmpty(parts.group("fraction")), maxFractionLength, "");
         BigDecimal rounded =
                 value.setScale(fractionPattern.length(), isBinary ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP);
         String digits =

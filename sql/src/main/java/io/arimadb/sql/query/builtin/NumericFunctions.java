@@ -132,4 +132,12 @@ final class NumericFunctions {
             throw new ArimadbException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
         }
     }
+
+    public static int shiftInteger(int value, int bitCount) {
+        return value << bitCount;
+    }
+
+    public static long shiftLong(long value, int bitCount) {
+        return value << bitCount;
+    }
 }

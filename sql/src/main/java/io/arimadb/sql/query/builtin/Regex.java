@@ -27,6 +27,7 @@ record Regex(Pattern pattern, boolean prefersLongest) {
             Pattern.DOTALL);
 
     private static final Pattern MEMBER = Pattern.compile("\\[:(\\w++):]|\\\\.|[]\\[&]", Pattern.DOTALL);
+    private static final Pattern ALTERNATIVE = Pattern.compile("\\||\\)[*+?{]");
     private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
 
     private static final Cache<List<String>, Regex> CACHE = CacheBuilder.newBuilder()
@@ -83,7 +84,8 @@ record Regex(Pattern pattern, boolean prefersLongest) {
                             Pattern.DOTALL
                                     | Pattern.UNICODE_CHARACTER_CLASS
                                     | (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0)),
-                    source.contains("|") && !LAZY_QUANTIFIER.matcher(source).find());
+                    ALTERNATIVE.matcher(source).find()
+                            && !LAZY_QUANTIFIER.matcher(source).find());
         } catch (PatternSyntaxException e) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE, "invalid regular expression: " + e.getDescription(), e);

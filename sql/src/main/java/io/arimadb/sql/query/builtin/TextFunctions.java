@@ -2,9 +2,11 @@ package io.arimadb.sql.query.builtin;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -26,12 +28,35 @@ final class TextFunctions {
 
     private static final int MAX_SIZE_IN_UNIT = 10_240;
 
+    /** The keywords that cannot be used as every kind of name. */
+    private static final ImmutableSet<String> KEYWORDS =
+            ImmutableSet.copyOf(Splitter.on(CharMatcher.whitespace()).split("""
+            all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both
+            case cast char character check coalesce collate collation column concurrently constraint create cross
+            current_catalog current_date current_role current_schema current_time current_timestamp current_user dec
+            decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign
+            freeze from full grant greatest group grouping having ilike in initially inner inout int integer
+            intersect interval into is isnull join lateral leading least left like limit localtime localtimestamp
+            national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer
+            overlaps overlay placing position precision primary real references returning right row select
+            session_user setof similar smallint some substring symmetric table tablesample then time timestamp to
+            trailing treat trim true union unique user using values varchar variadic verbose when where window with
+            xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize
+            xmltable"""));
+
     private TextFunctions() {}
+
+    /** Maps each character to one character, so a sharp s stays as it is. */
+    public static String toUpperCase(String text) {
+        return text.codePoints()
+                .map(Character::toUpperCase)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
 
     public static String capitalizeWords(String text) {
         return WORD.matcher(text)
-                .replaceAll(word ->
-                        word.group(1).toUpperCase(Locale.ROOT) + word.group(2).toLowerCase(Locale.ROOT));
+                .replaceAll(word -> toUpperCase(word.group(1)) + word.group(2).toLowerCase(Locale.ROOT));
     }
 
     /** Positions before the first character count towards {@code length}. */
@@ -52,7 +77,9 @@ final class TextFunctions {
     }
 
     public static String quoteIdentifier(String name) {
-        return PLAIN_IDENTIFIER.matcher(name).matches() ? name : SqlQuoting.quoteIdentifier(name);
+        return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
+                ? name
+                : SqlQuoting.quoteIdentifier(name);
     }
 
     public static String quoteLiteral(String text) {

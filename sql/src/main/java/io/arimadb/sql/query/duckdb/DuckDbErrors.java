@@ -30,6 +30,10 @@ final class DuckDbErrors {
                     "Binder Error: Macro \"?postgres_(\\w+)",
                     ErrorCode.UNDEFINED_FUNCTION,
                     "function $1 is not supported with these arguments"),
+            new Rule(
+                    "Binder Error: .*? must be a constant.*",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a string_agg delimiter or percentile fraction that is not constant is not supported"),
             new Rule("Binder Error: (Cannot compare.*)", ErrorCode.UNDEFINED_FUNCTION, "$1"),
             new Rule("(?:Binder|Mismatch Type) Error: (Cannot (?:mix|deduce).*)", ErrorCode.DATATYPE_MISMATCH, "$1"),
             new Rule("(?:Binder|Parser|Syntax|Catalog) Error: (.*)", ErrorCode.SYNTAX_ERROR, "$1"),

@@ -98,9 +98,9 @@ public final class TokenRewriter {
             return skipCollation(matches(1, "pg_catalog", ".") ? 3 : 1);
         }
         checkSupported();
-        if (matches(0, "array", "(")) {
-            // DuckDB's own expansion of ARRAY(query) cannot be recognized in the tree.
-            output.add("\"array\"((");
+        if (matches(0, "array", "(") || matches(0, "lateral", "(")) {
+            // The parser leaves no trace of either word, so each becomes a function of its subquery.
+            output.add(SqlQuoting.quoteIdentifier(getValue(0)) + "((");
             closers.push("))");
             return 2;
         }

@@ -43,7 +43,7 @@ final class FromTranslator {
             case "SUBQUERY" ->
                 bindSubquery(
                         table,
-                        QueryTranslator.translateQuery(table.getNode("subquery").getNode("node"), lateral));
+                        QueryTranslator.translateQuery(table.getNode("subquery").getNode("node"), scope));
             case "EXPRESSION_LIST" -> bindSubquery(table, translateValues(table));
             case "BASE_TABLE" -> {
                 String name = SqlQuoting.quoteIdentifier(table.getText("table_name"));
@@ -125,6 +125,12 @@ final class FromTranslator {
         }
         Node call = table.getNode("function");
         String name = call.getFunctionName();
+        if (name.equals("lateral")
+                && call.getArguments().size() == 1
+                && call.getArguments().getFirst().hasClass("SUBQUERY")) {
+            return bindSubquery(
+                    table, SubqueryTranslator.translateBody(call.getArguments().getFirst(), lateral));
+        }
         if (PgCatalog.hasFunction(name + "_rows")) {
             return bindSubquery(table, describeCatalogQuery("FROM " + PgCatalog.PREFIX + name + "_rows()"));
         }

@@ -50,12 +50,14 @@ final class SubqueryTranslator {
                         .sql());
     }
 
-    private static Query translateBody(Node subquery, Scope scope) {
+    static Query translateBody(Node subquery, Scope scope) {
         return QueryTranslator.translateQuery(subquery.getNode("subquery").getNode("node"), scope);
     }
 
     private static SqlType getSingleType(Query query) {
-        Errors.checkSyntax(query.columns().size() == 1, "subquery must return only one column");
+        if (query.columns().size() != 1) {
+            throw Errors.createUnsupportedError("a subquery of several columns as a value");
+        }
         return query.getTypes().getFirst();
     }
 

@@ -1,0 +1,71 @@
+# Translating queries
+
+## Problem
+
+DuckDB's dialect looks like PostgreSQL's, so version 0.1.0 passed it the parsed tree with macros for the functions that
+were known to differ ([query-engine.md](query-engine.md)). A fixed list of queries agreed with PostgreSQL. Statements
+written as an analyst would write them did not: about 60 were silently wrong and 40 failed. They had four causes.
+
+| Cause | Examples |
+|---|---|
+| The tree has no types, so DuckDB chose casts and overloads | `real = 0.1`, `smallint * 1000`, ties in `round`, `'1.5'::int`, NULLs in row comparisons |
+| Two sets of time zone rules: the JDK's printed values and DuckDB's computed them | Vancouver in 2027 differed by an hour; `BST` was Bangladesh |
+| DuckDB merges equal expressions, and 1 month equals 30 days | `ts + interval '30 days'` took the value of `ts + interval '1 month'` |
+| The pushdown removed a sort that a join then disturbed | A correlated `ORDER BY ts LIMIT 1` |
+
+DELETE also had its own translation of comparisons, and disagreed with SELECT around clock changes.
+
+## Options
+
+- **More macros.** Not tried again. DuckDB resolves a macro's overload wrongly when the argument is an aggregate, a macro
+  cannot tell a numeric from a double, and each copy of an argument multiplies the cost of nesting.
+- **Asking DuckDB for each subexpression's type.** Not built. It takes one binding per node, and gives DuckDB's type where
+  PostgreSQL's is needed.
+- **A translator with PostgreSQL's type rules.** Chosen. It resolves names, types and overloads in Java and prints SQL in
+  which every conversion is explicit. It replaced the macros, the probe for numeric columns, the retries for interval
+  division and DuckDB's inference of parameter types. A new function is one line of `functions.txt`.
+
+DuckDB's time zone is now always UTC. Whatever needs a zone or a text format is a Java function that DuckDB calls per row,
+so a value is parsed and printed by the same code in a query, in COPY and on the wire.
+
+Disabling the optimizers that merge expressions covers `CASE` and aggregates, but filters and windows also compare
+expressions. So an interval reaches a Java function as its 16 bytes, in which 1 month and 30 days differ. Marking interval
+constants volatile was rejected without a trial, as it would stop them from being folded.
+
+`numeric` stays a double where its scale is unknown. Rounding such a value first takes it to 15 digits, which makes
+`floor(0.29 * 100)` 29. Doing that after every operation was rejected: it costs a Java call per row and a digit per result.
+
+## Cost
+
+3e6 rows, zone Australia/Melbourne, one worker, psycopg2 on loopback. The two versions alternated, three runs each after
+a warm-up, on a 32-core machine with a load average near 60, so differences below about 30% are noise. Median (worst), in ms.
+
+| Query | 0.1.0 | Translator |
+|---|---|---|
+| `sum(v * 2)` | 415 (919) | 456 (645) |
+| Group by `date_trunc('month', timestamptz)` | 950 (953) | 964 (1,085) |
+| Group by `extract(hour FROM timestamptz)` | 553 (574) | 674 (734) |
+| Group by `date_trunc('month', timestamp)` | 412 (514) | 585 (726) |
+| Group by `extract(hour FROM timestamp)` | 313 (345) | 580 (608) |
+| A small aggregate with `round` and a division, 21 runs | 32 (58) | 28 (38) |
+
+A Java call costs about as much as DuckDB's own time zone code, and 60 to 90 ns a row more than its arithmetic on a plain
+`timestamp`. Those could go back to DuckDB field by field, at the price of a second implementation.
+
+## Tests
+
+`GeneratedQueryTest` draws typed queries from a grammar and compares names, types and rows with PostgreSQL 15. It runs 500
+in CI; `-Darimadb.queryCount` and `-Darimadb.querySeed` give longer runs. Its first 3,100 queries found what the fixed list
+had missed:
+
+- An untyped literal with an offset went through local time in the pushdown, and lost an hour in the repeated hour.
+- DuckDB reads a constant argument of `mode` as an option.
+- `NULL @> '{NULL}'` was false.
+
+`DeletePropertyTest` compares DELETE, the pushed-down SELECT and the per-row SELECT. It showed that DuckDB's `BETWEEN`
+converts all three operands to one type. Two guesses were wrong there:
+
+- The keys that match a comparison are not always one range. In the skipped hour, local 02:30 is a later instant than
+  03:00, so `KeySet` searches each side of the clock change, and a scan takes several ranges.
+- `IN` is not a disjunction of `=`. PostgreSQL converts the whole list to one type first. The test had only lists of one
+  value, and the history checker found DELETE removing rows that SELECT did not return.
