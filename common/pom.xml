@@ -7,4 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>arimadb-common</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+    </dependency>
+  </dependencies>
 </project>

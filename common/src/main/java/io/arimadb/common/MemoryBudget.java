@@ -1,0 +1,170 @@
+package io.arimadb.common;
+
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The heap that users' work may hold in one process. Work reserves bytes before it allocates them, and is split, queued
+ * or refused if they do not fit. Thread-safe.
+ *
+ * <p>A user's <em>share</em> is two thirds of what the other users have left. So no number of users exhausts the budget,
+ * and a user who holds nothing always finds room for small work (journal/memory-budget.md).
+ */
+public final class MemoryBudget {
+    private static final long MIB = 1 << 20;
+
+    private final long capacityBytes;
+    private final Lock lock = new ReentrantLock();
+    private final Condition released = lock.newCondition();
+    private final Map<String, Long> bytesByUser = new HashMap<>();
+    private final AtomicLong reservedBytes = new AtomicLong();
+    private final AtomicInteger waitingCount = new AtomicInteger();
+
+    public MemoryBudget(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Returns a budget of half the heap, with metrics. The rest is for the catalog, caches and garbage. */
+    public static MemoryBudget createForProcess() {
+        MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+        Metrics.gauge("arimadb.memory.budget.bytes", budget, measured -> measured.capacityBytes);
+        Metrics.gauge("arimadb.memory.reserved.bytes", budget, MemoryBudget::getReservedBytes);
+        Metrics.gauge("arimadb.memory.waiting", budget, MemoryBudget::getWaitingCount);
+        return budget;
+    }
+
+    public long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    public int getWaitingCount() {
+        return waitingCount.get();
+    }
+
+    /** Returns the most that one user can hold, which is when no other holds anything. Larger work must be split. */
+    public long getMaxShareBytes() {
+        return capacityBytes / 3 * 2;
+    }
+
+    /** Returns a reservation of no bytes. {@code purpose} is a constant noun phrase for errors and metrics. */
+    public Reservation openReservation(String user, String purpose) {
+        return new Reservation(user, purpose);
+    }
+
+    /** Opens a reservation and calls {@link Reservation#resize}. */
+    public Reservation reserveBytes(String user, String purpose, long byteCount, Duration timeout) {
+        Reservation reservation = openReservation(user, purpose);
+        reservation.resize(byteCount, timeout);
+        return reservation;
+    }
+
+    /** Bytes that one user holds for one purpose. Shrinking always succeeds, and it can grow again after closing. */
+    public final class Reservation implements AutoCloseable {
+        private final String user;
+        private final String purpose;
+        private volatile long heldBytes;
+
+        private Reservation(String user, String purpose) {
+            this.user = user;
+            this.purpose = purpose;
+        }
+
+        public long getByteCount() {
+            return heldBytes;
+        }
+
+        /**
+         * Waits until {@code byteCount} fits the user's share. Interruption cancels the wait.
+         *
+         * @throws ArimadbException {@code OUT_OF_MEMORY} after {@code timeout}, or {@code LIMIT_EXCEEDED} at once if it
+         *     can never fit; the reservation is then unchanged
+         */
+        public void resize(long byteCount, Duration timeout) {
+            lock.lock();
+            waitingCount.incrementAndGet();
+            try {
+                long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
+                while (!resizeWithin(byteCount, getShareBytes())) {
+                    if (byteCount > getMaxShareBytes() || remainingNanos <= 0) {
+                        throw createRefusal(byteCount);
+                    }
+                    remainingNanos = released.awaitNanos(remainingNanos);
+                }
+            } catch (InterruptedException e) {
+                throw Blocking.toCanceled(e);
+            } finally {
+                waitingCount.decrementAndGet();
+                lock.unlock();
+            }
+        }
+
+        /**
+         * Takes bytes that the work can do without, such as a larger buffer, and returns false instead of waiting. It
+         * fills only half of the share, which leaves the other half to {@link #resize}.
+         */
+        public boolean tryResize(long byteCount) {
+            lock.lock();
+            try {
+                return resizeWithin(byteCount, getShareBytes() / 2);
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        @Override
+        public void close() {
+            if (heldBytes > 0) {
+                resize(0, Duration.ZERO);
+            }
+        }
+
+        private long getUserBytes() {
+            return bytesByUser.getOrDefault(user, 0L);
+        }
+
+        private long getShareBytes() {
+            return (capacityBytes - reservedBytes.get() + getUserBytes()) / 3 * 2;
+        }
+
+        private boolean resizeWithin(long byteCount, long maxUserBytes) {
+            long addedBytes = byteCount - heldBytes;
+            if (addedBytes > 0 && addedBytes > maxUserBytes - getUserBytes()) {
+                return false;
+            }
+            heldBytes = byteCount;
+            reservedBytes.addAndGet(addedBytes);
+            bytesByUser.put(user, getUserBytes() + addedBytes);
+            bytesByUser.remove(user, 0L);
+            if (addedBytes < 0) {
+                released.signalAll();
+            }
+            return true;
+        }
+
+        private ArimadbException createRefusal(long byteCount) {
+            Metrics.counter("arimadb.memory.refusals", "purpose", purpose).increment();
+            boolean canFit = byteCount <= getMaxShareBytes();
+            return new ArimadbException(
+                    canFit ? ErrorCode.OUT_OF_MEMORY : ErrorCode.LIMIT_EXCEEDED,
+                    "%s needs %d MiB, but user \"%s\" holds %d MiB and is limited to %d MiB of the memory budget of %d MiB; %s"
+                            .formatted(
+                                    purpose,
+                                    Math.ceilDiv(byteCount, MIB),
+                                    user,
+                                    getUserBytes() / MIB,
+                                    getShareBytes() / MIB,
+                                    capacityBytes / MIB,
+                                    canFit
+                                            ? "end open transactions and cursors, or retry later"
+                                            : "split it, or give the process a larger heap"));
+        }
+    }
+}

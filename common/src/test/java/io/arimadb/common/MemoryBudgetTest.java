@@ -1,0 +1,58 @@
+package io.arimadb.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.common.MemoryBudget.Reservation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+    private static final long MIB = 1 << 20;
+    private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
+
+    private final MemoryBudget budget = new MemoryBudget(90 * MIB);
+
+    @Test
+    void userAtTheLimitLeavesAShareToOthers() {
+        Reservation first = budget.reserveBytes("ann", "a scan", 60 * MIB, Duration.ZERO);
+        assertThatThrownBy(() -> budget.reserveBytes("ann", "a scan", 1, Duration.ofMillis(1)))
+                .hasMessageContaining("user \"ann\" holds 60 MiB and is limited to 60 MiB of the memory budget of 90");
+        Reservation second = budget.reserveBytes("bob", "a scan", 20 * MIB, Duration.ZERO);
+        first.resize(59 * MIB, Duration.ZERO);
+        assertThat(budget.getReservedBytes()).isEqualTo(79 * MIB);
+        first.close();
+        first.close();
+        second.close();
+        assertThat(budget.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void optionalBytesFillHalfOfTheShare() {
+        Reservation buffer = budget.openReservation("ann", "a buffer");
+        assertThat(buffer.tryResize(30 * MIB)).isTrue();
+        assertThat(buffer.tryResize(30 * MIB + 1)).isFalse();
+        buffer.resize(60 * MIB, Duration.ZERO);
+        assertThat(buffer.tryResize(50 * MIB)).isTrue();
+    }
+
+    @Test
+    void waitEndsWithARelease() {
+        Reservation first = budget.reserveBytes("ann", "a scan", 60 * MIB, Duration.ZERO);
+        var second = CompletableFuture.supplyAsync(
+                () -> budget.reserveBytes("ann", "a scan", MIB, LONG_TIMEOUT), Thread::startVirtualThread);
+        while (budget.getWaitingCount() == 0) {
+            Thread.onSpinWait();
+        }
+        first.close();
+        assertThat(second.join().getByteCount()).isEqualTo(MIB);
+    }
+
+    @Test
+    void requestThatCanNeverFitDoesNotWait() {
+        assertThatThrownBy(() -> budget.reserveBytes("ann", "a scan", 61 * MIB, LONG_TIMEOUT))
+                .isInstanceOfSatisfying(
+                        ArimadbException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+    }
+}
