@@ -22,11 +22,14 @@ import java.util.zip.CheckedOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file format: big-endian magic number and version, one protobuf message, and a CRC-32C of all preceding bytes. */
-public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
+/**
+ * A file format: big-endian magic number and version, one protobuf message, and a CRC-32C of all preceding bytes.
+ *
+ * @param version the one that is written. Earlier ones are read too, so a version may only add fields.
+ */
+public record MessageFile<T extends MessageLite>(int magic, int version, Parser<T> parser) {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MessageFile.class);
-    private static final int VERSION = 1;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     /** Writes and syncs {@code file}. Use a temporary name, then {@link #publishFile}. */
@@ -73,11 +76,11 @@ public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
                 || content.getInt(checksumOffset) != (int) checksum.getValue()) {
             throw new CorruptDataException("file " + file + " has a wrong magic number or checksum");
         }
-        int version = content.getInt(Integer.BYTES);
-        if (version != VERSION) {
+        int fileVersion = content.getInt(Integer.BYTES);
+        if (fileVersion < 1 || fileVersion > version) {
             throw new ArimadbException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "file %s has format version %d; expected %d".formatted(file, version, VERSION));
+                    "file %s has format version %d; expected at most %d".formatted(file, fileVersion, version));
         }
         return parser.parseFrom(content.array(), HEADER_BYTES, checksumOffset - HEADER_BYTES);
     }
@@ -117,7 +120,7 @@ public record MessageFile<T extends MessageLite>(int magic, Parser<T> parser) {
         CRC32C checksum = new CRC32C();
         try (var output = new DataOutputStream(new CheckedOutputStream(new BufferedOutputStream(target), checksum))) {
             output.writeInt(magic);
-            output.writeInt(VERSION);
+            output.writeInt(version);
             message.writeTo(output);
             output.writeInt((int) checksum.getValue());
         }

@@ -119,8 +119,8 @@ class MembershipTest {
         Files.createFile(segment.resolve("cluster-other"));
         String diskId = startWorker("disk", 1).getDiskId();
 
-        WorkerIdentity identity =
-                new MessageFile<>(0x41525749, WorkerIdentity.parser()).readMessage(directory.resolve("disk/identity"));
+        WorkerIdentity identity = new MessageFile<>(0x41525749, 1, WorkerIdentity.parser())
+                .readMessage(directory.resolve("disk/identity"));
         assertThatThrownBy(() -> sendJoin(identity.getClusterId(), diskId))
                 .hasMessageContaining("belongs to cluster other");
         assertThat(membership.getWorkers()).isEmpty();

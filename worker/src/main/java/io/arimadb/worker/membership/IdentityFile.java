@@ -24,7 +24,7 @@ public final class IdentityFile {
     static final String FILE_NAME = "identity";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(IdentityFile.class);
-    private static final MessageFile<WorkerIdentity> FORMAT = new MessageFile<>(0x41525749, WorkerIdentity.parser());
+    private static final MessageFile<WorkerIdentity> FORMAT = new MessageFile<>(0x41525749, 1, WorkerIdentity.parser());
 
     private final Path file;
     private final ClusterMarkers markers;

@@ -19,7 +19,7 @@ import java.util.Collections;
  */
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 2, StoredDiskHistory.parser());
 
     private final Path file;
     private final int coordinatorId;

@@ -21,7 +21,7 @@ import org.apache.ratis.util.function.CheckedRunnable;
  * future does its work in {@code get}. This needs {@code raft.server.log.statemachine.data.sync = false}.
  */
 final class LogSyncer implements StateMachine.DataApi {
-    private static final MessageFile<SyncedIndex> FORMAT = new MessageFile<>(0x41525349, SyncedIndex.parser());
+    private static final MessageFile<SyncedIndex> FORMAT = new MessageFile<>(0x41525349, 1, SyncedIndex.parser());
 
     private final CatalogFiles files;
     private Set<Path> syncedEntries = Set.of();
