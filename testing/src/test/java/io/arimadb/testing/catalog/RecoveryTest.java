@@ -57,10 +57,11 @@ class RecoveryTest {
         assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly("3000");
         survivor.kill();
         correctRows(0, 1000);
+        // Its chunks have the table version that the other correction will produce.
+        List<String> lostModel = runSql(0, FIT_QUERY.formatted("load"));
+        // The eighth small block starts a compaction.
         insertRows(0, 3000, 3499, 0);
         insertRows(0, 3500, 3999, 0);
-        insertRows(0, 4000, 4499, 0);
-        List<String> lostModel = runSql(0, FIT_QUERY.formatted("load"));
         await().atMost(TIMEOUT).until(() -> runSql(0, "SELECT block_count FROM arimadb_tables"), List.of("1")::equals);
         assertThat(runRecover(cluster.getCoordinators().getFirst()).stderr()).contains("is running");
         cluster.getCoordinators().forEach(ProcessNode::kill);
@@ -70,7 +71,7 @@ class RecoveryTest {
         cluster.startStoppedNodes();
 
         assertThat(report)
-                .contains("Kept: 1 tables and 0 searches", "Lost: all other writes", "Lost: 5 blocks", "Recovered.")
+                .contains("Kept: 1 tables and 0 searches", "Lost: all other writes", "Lost: 4 blocks", "Recovered.")
                 .doesNotContain("rows of table");
         correctRows(1, -10);
         runSql(1, "CREATE TABLE expected (ts bigint, value double precision)");
