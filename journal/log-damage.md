@@ -29,13 +29,14 @@ within 200 ms and appends an entry, which would hide the loss of one.
 ## Cost
 
 One more fdatasync per flush, on the leader and the followers in parallel. It took 0.12 ms on the test machine, and will take
-as long as the log's own on a disk without a protected cache. Both measurements below ran beside other builds on 32 cores, at
-a load average near 100, with the versions alternating, and so give only a bound.
+as long as the log's own on a disk without a protected cache. The measurements below ran beside other builds on 32 cores, at
+a load average near 100, with the versions alternating.
 
 | Median, ms | Before | After |
 |---|---|---|
 | One commit on the leader, three coordinators in one JVM; the last 700 of 2,800, three runs | 4.8, 7.4, 6.7 | 8.0, 10.6, 6.7 |
 | `CREATE TABLE` (two commits) through psql, three processes; the last three of five rounds of 300 | 20.7, 17.6, 13.8 | 38.3, 26.9, 28.0 |
+| The same, alternating every 40 statements, on a follower before and on the leader after; the last three of five groups of 240 | 31.5, 30.0, 31.5 | 27.9, 29.7, 30.2 |
 
-The second row does not control for whether psql's coordinator was the leader. The gap is far more than the fdatasync
-explains, and has not been measured on an idle machine.
+The second row does not control for whether psql's coordinator was the leader, and the third favours the new version. Load and
+placement outweigh the fdatasync in all three, so the cost still has to be measured on an idle machine.
