@@ -35,7 +35,7 @@ public final class Chunk {
             .build();
     /** The worker that computes on this chunk when all is well, chosen to balance the series. */
     @Nullable
-    Integer homeWorkerId;
+    Integer primaryWorkerId;
     /** The latest table version at which the interval is known to be unchanged. */
     long validVersion;
     /** Includes rows whose value is NULL. 0 until a plan has used a chunk that was found on a worker. */
@@ -49,12 +49,12 @@ public final class Chunk {
         this.validVersion = id.getVersion();
     }
 
-    /** Returns the live holders: the home worker first, then in the order in which they received the chunk. */
+    /** Returns the live holders: the primary worker first, then in the order in which they received the chunk. */
     List<Integer> getHolders(WorkerSet workers) {
         List<Integer> holders = new ArrayList<>(2);
         bootIdsByHolder.forEach((workerId, bootId) -> {
             if (workers.isLive(workerId) && workers.getStatus(workerId).bootId() == bootId) {
-                holders.add(workerId.equals(homeWorkerId) ? 0 : holders.size(), workerId);
+                holders.add(workerId.equals(primaryWorkerId) ? 0 : holders.size(), workerId);
             }
         });
         return holders;

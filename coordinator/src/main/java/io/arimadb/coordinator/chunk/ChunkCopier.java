@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 
 /**
  * Gives each chunk a second copy on a random worker, so that a straggler's share can be hedged on many others, and
- * returns chunks to a home worker that lost them. Each round, a worker sends and receives at most one small batch, which
+ * returns chunks to a primary worker that lost them. Each round, a worker sends and receives at most one small batch, which
  * leaves most of its network and processor to searches.
  */
 final class ChunkCopier {
@@ -70,12 +70,13 @@ final class ChunkCopier {
                         || busySourceIds.contains(holders.getFirst())) {
                     continue;
                 }
-                Integer homeId = chunk.homeWorkerId;
-                boolean returnsHome = homeId != null && workers.isPreferred(homeId) && !holders.contains(homeId);
-                if (returnsHome || holders.size() == 1) {
+                Integer primaryId = chunk.primaryWorkerId;
+                boolean returnsToPrimary =
+                        primaryId != null && workers.isPreferred(primaryId) && !holders.contains(primaryId);
+                if (returnsToPrimary || holders.size() == 1) {
                     int sourceId = holders.getFirst();
                     Predicate<Integer> isTarget =
-                            workerId -> returnsHome ? workerId.equals(homeId) : workerId != sourceId;
+                            workerId -> returnsToPrimary ? workerId.equals(primaryId) : workerId != sourceId;
                     Batch batch = batchesBySource.computeIfAbsent(
                             sourceId,
                             _ -> idleTargetIds.stream()

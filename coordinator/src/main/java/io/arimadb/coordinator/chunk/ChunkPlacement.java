@@ -112,8 +112,8 @@ final class ChunkPlacement {
             int offset = (int) ((placedRowCount + chunk.storedRowCount / 2) * targetCount / unplacedRowCount);
             workerIds[index] = targets.get((nextTargetIndex + offset) % targets.size());
             placedRowCount += chunk.storedRowCount;
-            if (chunk.homeWorkerId == null) {
-                chunk.homeWorkerId = workerIds[index];
+            if (chunk.primaryWorkerId == null) {
+                chunk.primaryWorkerId = workerIds[index];
             }
         }
         nextTargetIndex = (nextTargetIndex + targetCount) % targets.size();
@@ -135,7 +135,9 @@ final class ChunkPlacement {
         if (!candidates.isEmpty()) {
             return candidates.getFirst();
         }
-        return chunk.homeWorkerId != null && workers.isPreferred(chunk.homeWorkerId) ? chunk.homeWorkerId : null;
+        return chunk.primaryWorkerId != null && workers.isPreferred(chunk.primaryWorkerId)
+                ? chunk.primaryWorkerId
+                : null;
     }
 
     private void startBuilds(SeriesContext context, List<Chunk> chunks, int[] workerIds, WorkerSet workers) {

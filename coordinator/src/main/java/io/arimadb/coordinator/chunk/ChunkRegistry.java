@@ -22,8 +22,8 @@ public final class ChunkRegistry {
     private final Catalog catalog;
     private final ListMultimap<Position, Chunk> chunks =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
-    /** The home workers of outdated chunks. Their replacements inherit them, which keeps a series balanced. */
-    private final Map<Position, Integer> formerHomes = new HashMap<>();
+    /** The primary workers of outdated chunks. Their replacements inherit them, which keeps a series balanced. */
+    private final Map<Position, Integer> formerPrimaries = new HashMap<>();
 
     private final ListMultimap<Integer, ChunkId> lostHistoryIds = ArrayListMultimap.create();
 
@@ -59,7 +59,7 @@ public final class ChunkRegistry {
     }
 
     /** Records a chunk that a worker received from an earlier driver. One from a lost history is only dropped. */
-    synchronized void addHolder(ChunkId id, int workerId, long bootId, boolean isHome) {
+    synchronized void addHolder(ChunkId id, int workerId, long bootId, boolean isPrimary) {
         if (!catalog.getLocalState().getLineage().includesRecord(id.getIncarnation(), id.getLogIndex())) {
             lostHistoryIds.put(workerId, id);
             return;
@@ -71,8 +71,8 @@ public final class ChunkRegistry {
                 .findFirst()
                 .orElseGet(() -> addChunk(position, id));
         chunk.bootIdsByHolder.put(workerId, bootId);
-        if (isHome) {
-            chunk.homeWorkerId = workerId;
+        if (isPrimary) {
+            chunk.primaryWorkerId = workerId;
         }
     }
 
@@ -92,13 +92,13 @@ public final class ChunkRegistry {
             if (chunk.useCount > 0 || !chunk.buildsByWorker.isEmpty()) {
                 return false;
             }
-            if (chunk.homeWorkerId != null) {
-                formerHomes.put(entry.getKey(), chunk.homeWorkerId);
+            if (chunk.primaryWorkerId != null) {
+                formerPrimaries.put(entry.getKey(), chunk.primaryWorkerId);
             }
             chunk.bootIdsByHolder.keySet().forEach(workerId -> removed.put(workerId, chunk.id));
             return true;
         });
-        formerHomes.keySet().removeIf(position -> !changesByTable.containsKey(position.tableId));
+        formerPrimaries.keySet().removeIf(position -> !changesByTable.containsKey(position.tableId));
         return removed;
     }
 
@@ -126,7 +126,8 @@ public final class ChunkRegistry {
     private Chunk addChunk(Position position, ChunkId id) {
         Chunk chunk = new Chunk(id);
         List<Chunk> versions = chunks.get(position);
-        chunk.homeWorkerId = versions.isEmpty() ? formerHomes.remove(position) : versions.getLast().homeWorkerId;
+        chunk.primaryWorkerId =
+                versions.isEmpty() ? formerPrimaries.remove(position) : versions.getLast().primaryWorkerId;
         versions.add(chunk);
         return chunk;
     }

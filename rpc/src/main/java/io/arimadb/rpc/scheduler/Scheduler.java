@@ -92,7 +92,7 @@ public final class Scheduler {
         await(startJob(job, policy));
     }
 
-    /** Applies the blocking {@code function} to all inputs at once, and returns the results in order. */
+    /** Applies the blocking {@code function} to all inputs at once on the executor, and returns the results in order. */
     public <I, T> List<T> mapConcurrently(Collection<I> inputs, Function<I, T> function) {
         List<ListenableFuture<T>> calls = inputs.stream()
                 .map(input -> startBlockingCall(() -> function.apply(input)))

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Forwards a coordinator's requests to other workers, and merges their results on the way back. */
 final class RequestRelay {
-    /** How long finished results wait for the others. The coordinator must see which workers are late. */
+    /** How long finished results wait for the others. The coordinator must see which workers are stragglers. */
     private static final Duration FLUSH_DELAY = Duration.ofMillis(30);
 
     private RequestRelay() {}
