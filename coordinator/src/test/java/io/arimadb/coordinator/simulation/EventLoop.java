@@ -2,6 +2,7 @@ package io.arimadb.coordinator.simulation;
 
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
+import com.google.errorprone.annotations.FormatMethod;
 import io.arimadb.rpc.scheduler.Clock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -93,6 +94,7 @@ final class EventLoop implements Clock, Executor {
     }
 
     /** Records a violation, since the production code on the stack could catch an exception. */
+    @FormatMethod
     void check(boolean condition, String invariant, String format, Object... arguments) {
         if (!condition && firstViolation == null) {
             firstViolation =

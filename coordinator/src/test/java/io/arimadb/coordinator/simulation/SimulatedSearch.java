@@ -33,6 +33,7 @@ final class SimulatedSearch {
     private final double[] expectedValues;
 
     private ListenableFuture<PassResult> runningPass = Futures.immediateCancelledFuture();
+    private long leaderEpoch;
     private Status status = Status.RUNNING;
     private String phase = "";
 
@@ -65,6 +66,7 @@ final class SimulatedSearch {
 
     /** Starts from the first pass, and abandons the passes of an earlier leader. */
     void startOn(SimulatedLeader leader) {
+        leaderEpoch = leader.epoch;
         runningPass.cancel(true);
         List<Chunk> chunks = leader.registry.acquireChunks(snapshot, 1, table.intervals);
         ChunkSequence sequence = new ChunkSequence(
@@ -83,7 +85,7 @@ final class SimulatedSearch {
         runningPass = pass;
         pass.addListener(
                 () -> {
-                    if (!pass.equals(runningPass)) {
+                    if (leader.epoch != leaderEpoch) {
                         return;
                     }
                     if (pass.state() != Future.State.SUCCESS) {

@@ -190,7 +190,7 @@ final class Simulation {
                 "a search failed before its timeout");
         leader.chunkMaintenance.close();
         loop.check(
-                loop.runUntil(() -> table.isFullyReplicated(lostWorkerIds), RECOVERY_TIMEOUT),
+                runUntilReplicasConverge(lostWorkerIds),
                 "progress",
                 "blocks remain under-replicated: %s, with workers %s not running",
                 table.describeReplicas(),
@@ -198,8 +198,20 @@ final class Simulation {
                         .filter(worker -> !worker.isRunning())
                         .map(worker -> worker.id)
                         .toList());
-        // Delayed requests arrive, and garbage is collected.
-        loop.runFor(Duration.ofSeconds(30));
+        loop.throwFirstViolation();
+    }
+
+    /** The replicas must stay complete for some time, during which delayed requests arrive and garbage is collected. */
+    private boolean runUntilReplicasConverge(Set<Integer> lostWorkerIds) {
+        long endNanos = loop.getNanos() + RECOVERY_TIMEOUT.toNanos();
+        while (loop.getNanos() < endNanos
+                && loop.runUntil(
+                        () -> table.isFullyReplicated(lostWorkerIds), Duration.ofNanos(endNanos - loop.getNanos()))) {
+            if (!loop.runUntil(() -> !table.isFullyReplicated(lostWorkerIds), Duration.ofSeconds(30))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void checkDurabilityPeriodically() {
