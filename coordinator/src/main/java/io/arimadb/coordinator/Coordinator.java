@@ -3,6 +3,7 @@ package io.arimadb.coordinator;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.coordinator.fit.CatalogFitService;
 import io.arimadb.coordinator.fit.EstimatorWarmUp;
 import io.arimadb.coordinator.fit.FitService;

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.simulation;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import io.arimadb.rpc.scheduler.Clock;
 import java.time.Duration;
 import java.util.Comparator;
@@ -95,10 +96,10 @@ final class EventLoop implements Clock, Executor {
 
     /** Records a violation, since the production code on the stack could catch an exception. */
     @FormatMethod
-    void check(boolean condition, String invariant, String format, Object... arguments) {
+    void check(boolean condition, String invariant, @FormatString String format, Object... arguments) {
         if (!condition && firstViolation == null) {
             firstViolation =
-                    "%s violated at %.3f s: %s".formatted(invariant, nowNanos / 1e9, format.formatted(arguments));
+                    "%s violated at %.3f s: %s".formatted(invariant, nowNanos / 1e9, String.format(format, arguments));
         }
     }
 

@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.storage.CorruptDataException;
 import java.io.ByteArrayInputStream;

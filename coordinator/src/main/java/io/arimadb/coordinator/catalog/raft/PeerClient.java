@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;

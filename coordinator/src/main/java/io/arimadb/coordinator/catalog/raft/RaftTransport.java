@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.arimadb.coordinator.CoordinatorConfig;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.arimadb.coordinator;
+package io.arimadb.coordinator.config;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
