@@ -116,8 +116,10 @@ round waits until the lagging follower's entries are purged on both others.
 
 ### Findings on later code
 
-The first runs on the code that fixed those ten faults found two more.
+The first runs on the code that fixed those ten faults found three more, which are fixed.
 
 - `delete`: an `IN` list with constants of several types still differed. With a `date` column,
   `ts IN ('2024-04-07 02:15', timestamptz '2024-04-07 02:15+11')` selected no row and deleted 44.
-- `full-disk`, in 2 of 2 runs: a coordinator whose Raft log had just failed answered `XX000` instead of `57P03`.
+- `full-disk`, in 5 of 6 runs: a coordinator whose Raft log had just failed answered `XX000` instead of `57P03`.
+- A run of all kinds (`--seed 1 --clients 3`, 1,426 models, 829 s): when a worker was killed, a job that listed one of its
+  chunks twice failed a fit with "Multiple entries with same key".

@@ -17,6 +17,7 @@ class TargetedFaultRunTest {
             FaultKind.OLD_CATALOG,
             FaultKind.SNAPSHOT,
             FaultKind.STALLED_DISK,
+            FaultKind.FULL_DISK,
             FaultKind.DECOMMISSION);
 
     @Test
