@@ -92,11 +92,6 @@ public record FittedModel(
         return -2 * getLogLikelihood() + StrictMath.log((double) getDifferencedRowCount()) * getParameterCount();
     }
 
-    /** Returns the score that ranks a search, lowest first. Unlike AIC it is comparable across differencing orders. */
-    public double getRankScore() {
-        return rowCount * StrictMath.log(getResidualVariance()) + 2.0 * getParameterCount();
-    }
-
     private long getDifferencedRowCount() {
         return rowCount - order.getDifferencingLag();
     }

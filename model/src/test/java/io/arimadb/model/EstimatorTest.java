@@ -60,19 +60,6 @@ class EstimatorTest {
     }
 
     @Test
-    void rankScoreDifferencesAcrossDifferencingDoNotDependOnUnits() {
-        double[] values = simulateAr1(5000, 2);
-        double[] rescaled = rescaleValues(values, 1e6, 0);
-        assertThat(fitSequential(rescaled, "(1,1,0)").getRankScore()
-                        - fitSequential(rescaled, "(1,0,0)").getRankScore())
-                .isPositive()
-                .isCloseTo(
-                        fitSequential(values, "(1,1,0)").getRankScore()
-                                - fitSequential(values, "(1,0,0)").getRankScore(),
-                        within(1e-6));
-    }
-
-    @Test
     void explosiveSeriesCompletesOnTheStationarityBound() {
         double[] values = TestSeries.applyFactor(simulateAr1(500, 3), 1, 1.01, 0);
         FittedModel model = fitChunked(values, "(1,0,0)", FitOptions.DEFAULT.withIncludeMean(false), 7);

@@ -15,6 +15,8 @@ import io.arimadb.model.Estimator;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.rank.CommonRows;
+import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesPlan;
@@ -29,7 +31,6 @@ import java.lang.foreign.MemorySegment;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,10 +54,12 @@ final class SequentialSearch {
     private final SearchRequest request;
     private final ColumnType timeType;
     private final SeriesColumns columns;
+    private final CommonRows commonRows;
     private final Instant submittedAt = Instant.now();
     private final Map<SeriesKey, Series> seriesByKey = new HashMap<>();
 
-    private SequentialSearch(SearchRequest request, TableSchema schema) {
+    private SequentialSearch(SearchRequest request, TableSchema schema, List<Order> orders) {
+        commonRows = new CommonRows(orders);
         this.request = request;
         timeType = schema.getTimeColumn().type();
         columns = SeriesSchemas.describeColumns(
@@ -66,15 +69,14 @@ final class SequentialSearch {
     /** Returns rows of {@code arima_fits}. */
     static ResultTable run(Client client, TableSchema schema, SearchRequest request) throws SQLException, IOException {
         List<Order> orders = OrderList.parse(request.orders());
-        SequentialSearch search = new SequentialSearch(request, schema);
+        SequentialSearch search = new SequentialSearch(request, schema, orders);
         SortedColumn column = SeriesReader.readSortedColumn(client, schema, request);
         List<Outcome> outcomes =
                 orders.stream().map(order -> search.fitOrder(column, order)).toList();
-        List<FitResult> ranking = outcomes.stream()
-                .map(Outcome::result)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparingDouble(result -> result.model().getRankScore()))
-                .toList();
+        List<FitResult> results =
+                outcomes.stream().map(Outcome::result).filter(Objects::nonNull).toList();
+        List<FitResult> ranking =
+                results.stream().sorted(FitResult.createRankComparator(results)).toList();
         return new ResultTable(outcomes.stream()
                 .map(outcome -> toColumns(search.createRow(outcome, ranking)))
                 .toList());
@@ -92,12 +94,11 @@ final class SequentialSearch {
         try {
             Series series =
                     seriesByKey.computeIfAbsent(request.series().resolveFor(order), key -> createSeries(column, key));
-            FittedModel model = series.estimator().fitOrderSequentially(series.values(), series.tiles(), order);
+            FittedModel model = series.plan()
+                    .adjustRowCount(series.estimator().fitOrderSequentially(series.values(), series.tiles(), order));
+            RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.tiles()));
             return new Outcome(
-                    order,
-                    new FitResult(series.plan().adjustRowCount(model), FittedRows.of(series.plan()), null, 1, 0),
-                    null,
-                    Instant.now());
+                    order, new FitResult(model, scores, FittedRows.of(series.plan()), null, 1, 0), null, Instant.now());
         } catch (ArimadbException e) {
             return new Outcome(order, null, e, Instant.now());
         }

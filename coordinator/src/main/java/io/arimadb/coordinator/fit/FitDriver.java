@@ -13,6 +13,7 @@ import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.model.Order;
+import io.arimadb.model.rank.CommonRows;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
@@ -128,8 +129,10 @@ final class FitDriver implements AutoCloseable {
 
     private RunningSearch startSearch(SearchQueue.Entry entry, Search search, TableSnapshot snapshot) {
         SearchRequest request = SearchDefinitions.toRequest(search.definition());
+        CommonRows commonRows = new CommonRows(
+                search.definition().getOrdersList().stream().map(Order::parse).toList());
         Map<SeriesKey, List<RunningFit>> fitsBySeries = search.getRunningFitIds().stream()
-                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId))))
+                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows))
                 .collect(Collectors.groupingBy(fit -> request.series().resolveFor(fit.getOrder())));
         RunningSearch running = new RunningSearch(entry, new ArrayList<>(), new ArrayList<>());
         fitsBySeries.forEach((seriesKey, fits) -> {

@@ -4,6 +4,9 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.forecast.FilteredState;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.rank.RankScores;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param endState null if the model's own last values and residuals start its forecasts
  */
 public record FitResult(
-        FittedModel model, FittedRows rows, @Nullable FilteredState endState, int chunkCount, long bytesRedistributed) {
+        FittedModel model,
+        RankScores rankScores,
+        FittedRows rows,
+        @Nullable FilteredState endState,
+        int chunkCount,
+        long bytesRedistributed) {
+
+    /** Returns the order of {@code results}, the complete fits of one search, by rank. */
+    public static Comparator<FitResult> createRankComparator(Collection<FitResult> results) {
+        return RankScores.createComparator(results, FitResult::model, FitResult::rankScores);
+    }
 
     /** Returns the model with a residual variance that interpolated rows do not dilute, as prediction intervals need. */
     FittedModel getForecastModel() {

@@ -10,6 +10,8 @@ import io.arimadb.model.FitListener;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.rank.CommonRows;
+import io.arimadb.model.rank.RankScores;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -29,13 +31,15 @@ final class RunningFit implements FitListener {
 
     private final long fitId;
     private final Order order;
+    private final CommonRows commonRows;
     private final Queue<StoredPass> passes = EvictingQueue.create(MAX_STORED_PASS_COUNT);
     private final StoredPass.Builder nextPass = StoredPass.newBuilder().setPass(1);
     private volatile String phase = FitDriver.QUEUED_PHASE;
 
-    RunningFit(long fitId, Order order) {
+    RunningFit(long fitId, Order order, CommonRows commonRows) {
         this.fitId = fitId;
         this.order = order;
+        this.commonRows = commonRows;
     }
 
     long getFitId() {
@@ -52,6 +56,7 @@ final class RunningFit implements FitListener {
             FittedModel model = series.getPlan().adjustRowCount(estimator.fitOrder(series, order, this));
             FitResult result = new FitResult(
                     model,
+                    RankScores.compute(model, commonRows.computeSumsOfSquares(model, series)),
                     FittedRows.of(series.getPlan()),
                     Forecaster.computeEndState(model, series).orElse(null),
                     series.getChunkCount(),

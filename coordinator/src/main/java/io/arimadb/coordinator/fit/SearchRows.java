@@ -7,7 +7,6 @@ import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,8 +31,7 @@ final class SearchRows {
         });
         // The sort is stable, so a tie goes to the earlier fit.
         rankedFitIds = results.entrySet().stream()
-                .sorted(Comparator.comparingDouble(
-                        entry -> entry.getValue().model().getRankScore()))
+                .sorted(Map.Entry.comparingByValue(FitResult.createRankComparator(results.values())))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -9,6 +9,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.FilteredState;
+import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.chunk.GridMessages;
@@ -34,6 +35,7 @@ final class StoredFits {
                 .setPassCount(model.passCount())
                 .addAllLastValues(Doubles.asList(model.lastValues()))
                 .addAllLastResiduals(Doubles.asList(model.lastResiduals()))
+                .putAllRankScores(result.rankScores().scoresByStartRow())
                 .setGapCount(rows.gapCount())
                 .setChunkCount(result.chunkCount())
                 .setBytesRedistributed(result.bytesRedistributed())
@@ -69,7 +71,13 @@ final class StoredFits {
                 ? null
                 : new FilteredState(
                         Doubles.toArray(fit.getStateContributionsList()), Doubles.toArray(fit.getGapVariancesList()));
-        return new FitResult(model, toRows(fit), endState, fit.getChunkCount(), fit.getBytesRedistributed());
+        return new FitResult(
+                model,
+                new RankScores(fit.getRankScoresMap()),
+                toRows(fit),
+                endState,
+                fit.getChunkCount(),
+                fit.getBytesRedistributed());
     }
 
     private static FittedRows toRows(StoredFit fit) {

@@ -1,0 +1,106 @@
+package io.arimadb.model.rank;
+
+import static io.arimadb.model.FitAssertions.fitSequential;
+import static io.arimadb.model.TestSeries.applyFactor;
+import static io.arimadb.model.TestSeries.rescaleValues;
+import static io.arimadb.model.TestSeries.simulateAr1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.series.LocalSeries;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RankScoresTest {
+    private record Fit(FittedModel model, RankScores scores) {}
+
+    @Test
+    void sumsOfSquaresMatchTheRecurrenceFromEachStartRow() {
+        double[] values = rescaleValues(simulateAr1(400, 1), 1, 50);
+        FittedModel model = fitSequential(values, "(1,0,1)");
+        double[] residuals = new double[values.length];
+        for (int row = 1; row < values.length; row++) {
+            residuals[row] = values[row]
+                    - model.getMean()
+                    - model.coefficients()[0] * (values[row - 1] - model.getMean())
+                    - model.coefficients()[1] * residuals[row - 1];
+        }
+        CommonRows rows =
+                new CommonRows(OrderList.parse("(0,0,1); (1,0,1); (2,1,0); (1,0,0)(1,1,0)[48]; (0,1,0)[400]"));
+
+        Map<Integer, Double> sums = rows.computeSumsOfSquares(model, LocalSeries.of(values, 9));
+
+        assertThat(sums)
+                .containsOnlyKeys(1, 3, 97)
+                .allSatisfy((startRow, sum) -> assertThat(sum)
+                        .isCloseTo(
+                                Arrays.stream(residuals)
+                                        .skip(startRow)
+                                        .map(e -> e * e)
+                                        .sum(),
+                                withinPercentage(1e-9)));
+    }
+
+    @Test
+    void conditioningOnAnOutlierEarnsNoRank() {
+        double[] values = simulateAr1(2000, 2);
+        values[20] += 12;
+        List<Fit> fits = fitOrders(values, "(1,0,0)(1,0,0)[48]; (1,0,0)");
+
+        assertThat(fits.getFirst().model().getBic())
+                .isLessThan(fits.getLast().model().getBic());
+        assertThat(rankOrders(fits)).startsWith(Order.of(1, 0, 0));
+    }
+
+    @Test
+    void ranksAcrossDifferencingOrdersDoNotDependOnUnits() {
+        double[] values = applyFactor(simulateAr1(1000, 3), 12, 0.7, 0);
+        String orders = "(1,0..1,0..1)(0..1,0..1,0)[12]";
+        List<Order> expected = rankOrders(fitOrders(values, orders));
+
+        assertThat(expected).startsWith(Order.parse("(1,0,0)(1,0,0)[12]"));
+        assertThat(rankOrders(fitOrders(rescaleValues(values, 1e6, 0), orders))).isEqualTo(expected);
+        assertThat(rankOrders(fitOrders(rescaleValues(values, 1e-6, 0), orders)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void orderWithoutACompleteFitDoesNotShortenTheCommonRows() {
+        double[] values = simulateAr1(100, 4);
+        List<Fit> fits = fitOrders(values, "(0,0,0); (1,0,0); (0,1,0)[97]").subList(0, 2);
+
+        assertThat(rankOrders(fits)).containsExactly(Order.of(1, 0, 0), Order.of(0, 0, 0));
+    }
+
+    @Test
+    void searchWithAFitOfTheFirstReleaseKeepsItsRanks() {
+        double[] values = simulateAr1(2000, 2);
+        values[20] += 12;
+        List<Fit> fits = fitOrders(values, "(1,0,0); (1,0,0)(1,0,0)[48]");
+        Fit storedFit = new Fit(fits.getFirst().model(), new RankScores(Map.of()));
+
+        assertThat(rankOrders(List.of(storedFit, fits.getLast()))).endsWith(Order.of(1, 0, 0));
+    }
+
+    private static List<Fit> fitOrders(double[] values, String orderList) {
+        List<Order> orders = OrderList.parse(orderList);
+        CommonRows rows = new CommonRows(orders);
+        return orders.stream()
+                .map(order -> fitSequential(values, order.toString()))
+                .map(model -> new Fit(
+                        model, RankScores.compute(model, rows.computeSumsOfSquares(model, LocalSeries.of(values, 1)))))
+                .toList();
+    }
+
+    private static List<Order> rankOrders(List<Fit> fits) {
+        return fits.stream()
+                .sorted(RankScores.createComparator(fits, Fit::model, Fit::scores))
+                .map(fit -> fit.model().order())
+                .toList();
+    }
+}
