@@ -62,6 +62,10 @@ had missed:
 - DuckDB reads a constant argument of `mode` as an option.
 - `NULL @> '{NULL}'` was false.
 
+Of 4,500 further queries, two differed. One was the column name of `date(ts)`. The other remains: with `RANGE '182 days'
+PRECEDING`, the rows of the repeated hour have bounds that go backwards. PostgreSQL's frame only advances, and counted 9
+rows where the definition gives 10.
+
 `DeletePropertyTest` compares DELETE, the pushed-down SELECT and the per-row SELECT. It showed that DuckDB's `BETWEEN`
 converts all three operands to one type. Two guesses were wrong there:
 

@@ -191,3 +191,5 @@ SELECT mode() WITHIN GROUP (ORDER BY true), mode() WITHIN GROUP (ORDER BY ts DES
 SELECT (SELECT x FROM (VALUES (1)) a(k), (SELECT k AS x) b), (SELECT x FROM (VALUES (1)) a(k), LATERAL (SELECT k AS x) b) FROM (VALUES (2)) o(k);
 SELECT 1 << 31, -1 << 2, -8 >> 1, 1::bigint << 33, upper('straße'), ltrim(E'\u00a0a'), quote_ident('select'), lpad('a', 5, ''), to_timestamp(1.0000005);
 SELECT to_char(0.1::float8 + 0.2, '0.00000000000000000'), to_char(1.1::real, '9.99999999'), substring('aab' FROM 'a*(?:ab)?');
+WITH ties AS (SELECT 1 AS rows) SELECT rows FROM (TABLE ties) x;
+SELECT date(at), count(*) FROM zoned GROUP BY date ORDER BY date;

@@ -49,7 +49,6 @@ final class DuckDbErrors {
             new Rule("Out of Range Error: (.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
             new Rule("Invalid Input Error: (relation .* does not exist)", ErrorCode.UNDEFINED_TABLE, "$1"),
             new Rule("Invalid Input Error: (unrecognized configuration.*)", ErrorCode.UNDEFINED_OBJECT, "$1"),
-            new Rule("Invalid Input Error: (.* exceeds the limit of .*)", ErrorCode.LIMIT_EXCEEDED, "$1"),
             new Rule("Invalid (?:Input|type) Error: (.*)", ErrorCode.INVALID_PARAMETER_VALUE, "$1"),
             new Rule("Permission Error: (.*)", ErrorCode.INSUFFICIENT_PRIVILEGE, "$1"),
             new Rule("Not implemented Error: (.*)", ErrorCode.FEATURE_NOT_SUPPORTED, "not supported: $1"));

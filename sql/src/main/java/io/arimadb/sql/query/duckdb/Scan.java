@@ -24,7 +24,7 @@ public abstract class Scan {
         return new RowScan(rows);
     }
 
-    /** Returns a scan of the stored rows of each range in turn. It opens all cursors at once, which pins their blocks. */
+    /** Returns a scan of the stored rows of each range in turn.  */
     public static Scan ofBatches(
             List<KeyRange> ranges, Function<KeyRange, io.arimadb.coordinator.table.RowCursor> opener) {
         Stream<RowBatch> batches = Stream.empty();

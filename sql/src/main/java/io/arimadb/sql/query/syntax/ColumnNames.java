@@ -53,6 +53,7 @@ public final class ColumnNames {
                     : Optional.of(
                             switch (name) {
                                 case "count_star" -> "count";
+                                case TokenRewriter.DATE_FUNCTION -> "date";
                                 case "trim" -> "btrim";
                                 case "quantile_cont" -> "percentile_cont";
                                 case "quantile_disc" -> "percentile_disc";

@@ -25,6 +25,9 @@ public final class TokenRewriter {
     /** The function that stands for ALL after LIKE. */
     public static final String LIKE_ALL = "like all";
 
+    /** Stands for the function {@code date}, which the parser would turn into a cast with another column name. */
+    public static final String DATE_FUNCTION = "date function";
+
     private static final ImmutableSet<String> INTERVAL_UNITS =
             ImmutableSet.of("year", "month", "day", "hour", "minute", "second");
 
@@ -35,10 +38,11 @@ public final class TokenRewriter {
                     .put(List.of("for", "share"), "a row lock")
                     .put(List.of("for", "no", "key"), "a row lock")
                     .put(List.of("for", "key", "share"), "a row lock")
-                    .put(List.of("with", "ties"), "WITH TIES")
+                    .put(List.of("row", "with", "ties"), "WITH TIES")
+                    .put(List.of("rows", "with", "ties"), "WITH TIES")
                     .put(List.of("between", "symmetric"), "BETWEEN SYMMETRIC")
                     .put(List.of("group", "by", "distinct"), "GROUP BY DISTINCT")
-                    .put(List.of("rows", "from", "("), "ROWS FROM")
+                    .put(List.of("from", "rows", "from"), "ROWS FROM")
                     .put(List.of("similar"), "SIMILAR TO")
                     .put(List.of("variadic"), "VARIADIC")
                     .put(List.of("using", "<"), "ORDER BY with USING")
@@ -133,6 +137,8 @@ public final class TokenRewriter {
             return closers.pop();
         } else if (matches(0, "at") && !matches(1, "time", "zone")) {
             return "\"at\"";
+        } else if (matches(0, "date", "(") && !matches(-1, "as") && !matches(-1, ")")) {
+            return SqlQuoting.quoteIdentifier(DATE_FUNCTION);
         } else if (matches(-1, ")", "overlaps")) {
             return "&&";
         } else if ((matches(-1, "like") || matches(-1, "ilike"))

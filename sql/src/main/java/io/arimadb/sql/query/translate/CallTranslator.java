@@ -172,7 +172,8 @@ final class CallTranslator {
         if (name.equals("list_value")) {
             throw Errors.createUnsupportedError("a multidimensional array, or an array without the word ARRAY,");
         }
-        Optional<PgType> castType = PgType.findByName(name).filter(_ -> arguments.size() == 1);
+        Optional<PgType> castType = PgType.findByName(name.equals(TokenRewriter.DATE_FUNCTION) ? "date" : name)
+                .filter(_ -> arguments.size() == 1);
         return castType.map(type -> CastTranslator.castWithModifiers(arguments.getFirst(), type, List.of()))
                 .orElseGet(() -> Call.resolveCall(name, arguments).toExpr(Call.Clauses.NONE));
     }
