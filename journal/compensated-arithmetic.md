@@ -46,3 +46,12 @@ so a chunked fit switches earlier than the sequential one, and the paths then di
 start, (4,2,5) on 5.6e5 rows of white noise and (0,0,4) on 7,787 twice-integrated rows each reached two different minima. A fit
 from zero now repeats its whole path in compensated arithmetic. Other starts continue: either they are next to their minimum,
 or they run on the canonical tiles, whose rounding is the same for every fit.
+
+## Result
+
+`bench survey` with the default start gave 55,824 pairs: 41,424 on generated series of 30 to 1e7 rows, nearly all below 2e5, and
+14,400 on R's datasets and six load series. The largest difference was 1.1e-7. No fit failed, and none was above a nested
+order. One column of R's `Seatbelts` was left out: an indicator that changes once, on which (1,1,q) has a ridge of exact minima.
+
+With both partial autocorrelations of (0,2,2) on their bound, on 3e9 rows (2,861 chunks drawn from 40), the mismatch after
+each pass was 1, 1e-16 and 7e-23. In doubles a double root at `1/N` had [stalled](lagging.md#repeated-roots) at 1e-3.

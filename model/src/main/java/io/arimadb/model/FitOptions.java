@@ -25,7 +25,7 @@ public record FitOptions(
         /** By a scan over the chunks, in a number of passes that does not depend on the chunk count. */
         CORRECTED,
         /**
-         * By repeating passes, each from the previous end states, until they settle. Off by default because a root near
+         * By repeating passes, each from the previous end states, until they converge. Off by default because a root near
          * the unit circle then costs up to one pass per chunk; turn it on to cross-check the correction
          * (journal/lagging.md).
          */

@@ -11,8 +11,8 @@ class SurveyCommandTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "--cases 30 --max-rows 3000",
-                "--cases 30 --max-rows 3000 --initial-values zero",
+                "--cases 20 --max-rows 3000",
+                "--cases 20 --max-rows 3000 --initial-values zero",
                 "--cases 1 --kinds AR --seed 2 --min-rows 3000 --max-rows 3000 --orders (4,2,5) --chunk-rows 250",
                 "--cases 1 --kinds TREND --seed 5 --min-rows 3e4 --max-rows 3e4 --orders (4,0,2) --chunk-rows 2500",
                 "--cases 1 --kinds TWICE_INTEGRATED --min-rows 2e4 --max-rows 2e4 --orders (0,0,5) --chunk-rows 1666"

@@ -84,11 +84,7 @@ public final class ParameterTransform {
         return DoubleDoubles.getHighParts(toPreciseCoefficients(point));
     }
 
-    /** The inverse of {@link #toCoefficients}, for a model inside the region. It loses digits next to a unit root. */
-    public double[] toPoint(double[] coefficients) {
-        return toPoint(DoubleDoubles.fromDoubles(coefficients));
-    }
-
+    /** The inverse of {@link #toPreciseCoefficients}. A coordinate beyond its bound is put on the bound. */
     double[] toPoint(DD[] coefficients) {
         double[] point = new double[coefficients.length];
         for (Polynomial polynomial : polynomials) {

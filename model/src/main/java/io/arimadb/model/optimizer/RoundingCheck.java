@@ -13,7 +13,7 @@ import org.hipparchus.util.MathArrays;
  * must decide neither where the optimizer goes nor where it stops. The test reads no rows: it propagates an independent
  * error in each sum to the step, and is pessimistic by design (journal/compensated-arithmetic.md).
  *
- * @param boundaryMismatch gives the relative state mismatch in the evaluation at the optimizer's current point
+ * @param boundaryMismatch gives the relative state mismatch of the evaluations on which the step depends
  */
 public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleSupplier boundaryMismatch)
         implements Predicate<Step> {

@@ -201,7 +201,7 @@ class ChunkedObjectiveTest {
                 listener -> new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, listener),
                 20_000,
                 transform,
-                transform.toPoint(NEAR_UNIT_ROOT),
+                new double[] {0.3, 5},
                 HessianSource.NONE,
                 FitListener.NONE);
         assertThat(result.converged()).isFalse();
