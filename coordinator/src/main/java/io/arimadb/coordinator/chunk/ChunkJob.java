@@ -9,6 +9,14 @@ import java.util.List;
 public interface ChunkJob {
     List<Chunk> getChunks();
 
+    /**
+     * Returns those of one worker's ascending {@code indexes} that need no result of another request. The others are
+     * assigned again after the next response. The first chunk that is not done must be runnable.
+     */
+    default List<Integer> selectRunnable(List<Integer> indexes) {
+        return indexes;
+    }
+
     /** Returns the request for one worker's ascending {@code indexes}, or for a prefix of them. Called concurrently. */
     ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 

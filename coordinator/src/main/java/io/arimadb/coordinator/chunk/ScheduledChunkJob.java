@@ -69,6 +69,9 @@ final class ScheduledChunkJob implements Job {
         List<ChunkAttempt> attempts;
         try {
             attempts = placement.assignChunks(context, chunks, indexes, workers).stream()
+                    .map(assignment -> new Assignment(
+                            assignment.workerId(), job.selectRunnable(assignment.indexes()), assignment.builds()))
+                    .filter(assignment -> !assignment.indexes().isEmpty())
                     .map(assignment -> new ChunkAttempt(
                             assignment, workers.getStatus(assignment.workerId()).coreCount(), state))
                     .toList();

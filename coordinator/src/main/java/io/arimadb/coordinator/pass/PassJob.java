@@ -19,14 +19,17 @@ final class PassJob implements ChunkJob {
     private final PassId passId;
     private final ChunkSequence sequence;
     private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
+    private final Handoffs handoffs;
     private final MergeTree tree = new MergeTree();
 
     PassJob(
             PassId passId,
             ChunkSequence sequence,
+            Handoffs handoffs,
             Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
+        this.handoffs = handoffs;
         this.requestFactory = requestFactory;
     }
 
@@ -41,13 +44,23 @@ final class PassJob implements ChunkJob {
     }
 
     @Override
+    public List<Integer> selectRunnable(List<Integer> indexes) {
+        return handoffs.selectRunnable(indexes);
+    }
+
+    /** Takes all nodes or none, since a node may have started from the state that another ended with. */
+    @Override
     public void acceptResponse(ProcessChunksResponse response) {
-        if (response.getPassId().equals(passId)) {
-            response.getNodesList().stream()
-                    .filter(node -> !tree.containsChunks(node.getFirstChunkIndex(), node.getChunkCount()))
-                    .map(MergeNode::fromMessage)
-                    .filter(sequence::matchesNode)
-                    .forEach(tree::addNode);
+        if (!response.getPassId().equals(passId)) {
+            return;
+        }
+        List<MergeNode> nodes = response.getNodesList().stream()
+                .filter(node -> !tree.containsChunks(node.getFirstChunkIndex(), node.getChunkCount()))
+                .map(MergeNode::fromMessage)
+                .toList();
+        if (nodes.stream().allMatch(sequence::matchesNode)) {
+            nodes.forEach(tree::addNode);
+            nodes.stream().filter(node -> !isDone(node.getEndChunkIndex())).forEach(handoffs::addOutputs);
         }
     }
 

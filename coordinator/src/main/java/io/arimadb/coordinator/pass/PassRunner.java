@@ -50,7 +50,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 .setEpoch(epoch)
                 .setSequence(PASS_SEQUENCE.incrementAndGet())
                 .build();
-        PassJob job = new PassJob(passId, sequence, indexes -> createRequest(tasks, indexes));
+        Handoffs handoffs = new Handoffs(tasks);
+        PassJob job = new PassJob(passId, sequence, handoffs, indexes -> createRequest(tasks, handoffs, indexes));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {
@@ -74,7 +75,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 context,
                 sequence.getChunks(),
                 indexes -> Futures.transformAsync(
-                        createRequest(List.of(task), indexes),
+                        createRequest(List.of(task), new Handoffs(List.of(task)), indexes),
                         request -> scheduler.startBlockingCall(() -> addOutputTargets(request, targetSupplier)),
                         directExecutor()));
         return Blocking.awaitOrCancel(results).stream()
@@ -122,29 +123,28 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
      * Returns a request for as many of {@code indexes} as fit in a message. Only the first chunk of each consecutive run
      * needs its history sent; the worker has the rest.
      */
-    private ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<PassTask> tasks, List<Integer> indexes) {
+    private ListenableFuture<ProcessChunksRequest.Builder> createRequest(
+            List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         int historyLength = 0;
         for (PassTask task : tasks) {
             request.addTasks(ChunkMessages.toMessage(task.task()));
             historyLength = Math.max(historyLength, task.task().historyLength());
         }
-        boolean hasInputs = tasks.stream().anyMatch(task -> !task.chunkInputs().isEmpty());
         List<ListenableFuture<ChunkItem>> items = new ArrayList<>();
         long byteCount = 0;
         int previousIndex = -1;
         for (int index : indexes) {
-            PassInput.Builder pass = PassInput.newBuilder().setFirstRowIndex(sequence.getFirstRowIndex(index));
-            if (hasInputs) {
-                pass.addAllChunkInputs(
-                        ChunkMessages.encodeArrays(Lists.transform(tasks, task -> task.getChunkInput(index))));
-            }
+            boolean hasPredecessor = index == previousIndex + 1;
+            PassInput.Builder pass = PassInput.newBuilder()
+                    .setFirstRowIndex(sequence.getFirstRowIndex(index))
+                    .addAllChunkInputs(ChunkMessages.encodeArrays(handoffs.getInputs(index, hasPredecessor)));
             ChunkItem item = sequence.getReference(index)
                     .createItem()
                     .setIndex(index)
                     .setPass(pass)
                     .build();
-            int sentHistoryLength = index == previousIndex + 1 ? 0 : historyLength;
+            int sentHistoryLength = hasPredecessor ? 0 : historyLength;
             items.add(sentHistoryLength == 0 ? Futures.immediateFuture(item) : addHistory(item, historyLength));
             byteCount += item.getSerializedSize() + (long) sentHistoryLength * Double.BYTES;
             if (byteCount >= ChunkLimits.TARGET_MESSAGE_BYTES) {

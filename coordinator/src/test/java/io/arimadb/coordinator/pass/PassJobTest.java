@@ -28,7 +28,10 @@ class PassJobTest {
             String name, long epoch, long passNumber, long version, long rowCount, boolean isAccepted) {
         var sequence = new ChunkSequence(List.of(new ChunkReference(null, createView(5))), List.of(100));
         var job = new PassJob(
-                createPassId(2, 7), sequence, _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
+                createPassId(2, 7),
+                sequence,
+                new Handoffs(List.of()),
+                _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
                 0,
                 1,

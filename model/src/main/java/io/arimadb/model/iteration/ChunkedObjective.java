@@ -19,7 +19,6 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +26,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 
 /**
- * The lagged iteration. All chunks run at once, each from the state that its predecessor ended with in the previous pass.
+ * The lagged iteration. All {@link GroupedChunks groups of chunks} run at once, each from the state that its predecessor ended with in the previous pass.
  * An evaluation returns the sums of a pass whose start states were checked against the true ones, so it equals
  * {@link SequentialObjective} up to the mismatch that it reports. Not thread-safe: one instance serves one fit.
  */
@@ -38,8 +37,8 @@ public final class ChunkedObjective implements Objective {
     /** A longer history is a transfer through the coordinator, which must cost less than the pass that it saves. */
     private static final int MAX_TRANSFERRED_HISTORY_LENGTH = 1 << 16;
 
-    /** The coordinator holds a few copies of the states of all chunks. */
-    private static final long MAX_STATE_BYTES = 256L << 20;
+    /** Larger states are not kept for the next evaluation, which then starts from zero. */
+    private static final long MAX_LAGGED_STATE_BYTES = 1 << 20;
 
     /** Residuals whose states have a larger relative mismatch in doubles are computed in compensated arithmetic. */
     private static final double MAX_RESIDUAL_MISMATCH = 1e-8;
@@ -61,8 +60,8 @@ public final class ChunkedObjective implements Objective {
     private final Order order;
     private final FitOptions options;
     private final PassListener listener;
-    /** The start states of the latest evaluation with each layout. */
-    private final Map<StateLayout, List<double[]>> laggedStates = new HashMap<>();
+    /** The start states of the latest evaluation, by their layout; or nothing. */
+    private Map<StateLayout, List<double[]>> laggedStates = Map.of();
 
     public ChunkedObjective(ChunkedSeries series, Order order, FitOptions options, PassListener listener) {
         this.series = series;
@@ -75,17 +74,23 @@ public final class ChunkedObjective implements Objective {
     public Evaluation evaluate(DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
         RecurrenceTask task = createTask(coefficients, derivativeOrder, precision);
         StateLayout layout = new StateLayout(derivativeOrder, precision);
-        CheckedPass pass = convergeStates(task, laggedStates.getOrDefault(layout, List.of()));
-        laggedStates.put(layout, pass.sums()[0].isFinite() ? pass.chunkInputs() : List.of());
+        GroupedChunks groups = new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task));
+        CheckedPass pass = convergeStates(task, groups, laggedStates.getOrDefault(layout, List.of()));
+        laggedStates = pass.sums()[0].isFinite() && groups.getStateBytes(task) <= MAX_LAGGED_STATE_BYTES
+                ? Map.of(layout, pass.chunkInputs())
+                : Map.of();
         double[] lastResiduals = task.recurrence().getLastResiduals(pass.endState());
         return Evaluation.fromSums(pass.sums(), coefficients.length, derivativeOrder, lastResiduals, pass.mismatch());
     }
 
     ResidualPlan planResiduals(double[] coefficients) {
         DD[] numbers = DoubleDoubles.fromDoubles(coefficients);
-        CheckedPass pass = convergeStates(createTask(numbers, DerivativeOrder.VALUE, Precision.DOUBLE), List.of());
+        // The plan needs the start state of every chunk.
+        GroupedChunks chunks = new GroupedChunks(series, 1);
+        CheckedPass pass =
+                convergeStates(createTask(numbers, DerivativeOrder.VALUE, Precision.DOUBLE), chunks, List.of());
         if (pass.mismatch() > MAX_RESIDUAL_MISMATCH) {
-            pass = convergeStates(createTask(numbers, DerivativeOrder.VALUE, Precision.COMPENSATED), List.of());
+            pass = convergeStates(createTask(numbers, DerivativeOrder.VALUE, Precision.COMPENSATED), chunks, List.of());
         }
         if (pass.mismatch() > MAX_RESIDUAL_MISMATCH) {
             throw new ArimadbException(
@@ -102,7 +107,7 @@ public final class ChunkedObjective implements Objective {
         return RecurrenceTask.of(recurrence, series.getRowCount(), seeding);
     }
 
-    private CheckedPass convergeStates(RecurrenceTask task, List<double[]> initialStates) {
+    private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
         RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
         int maxHistoryLength = Math.max(CACHED_HISTORY_LENGTH, MAX_TRANSFERRED_HISTORY_LENGTH / series.getChunkCount());
         if (options.seedStates()
@@ -113,10 +118,9 @@ public final class ChunkedObjective implements Objective {
                 return seededPass.get();
             }
         }
-        checkStateSize(task);
         ScannedPass pass = options.lagging() == Lagging.PLAIN
-                ? convergeByLagging(task, initialStates)
-                : convergeByCorrection(task, initialStates);
+                ? convergeByLagging(task, groups, initialStates)
+                : convergeByCorrection(task, groups, initialStates);
         double mismatch = pass.isConverged() && areLanesConverged(task, pass.result())
                 ? pass.scan().mismatch().relative()
                         + task.getLaneMismatch(pass.result().sums())
@@ -144,18 +148,18 @@ public final class ChunkedObjective implements Objective {
                         0));
     }
 
-    private ScannedPass convergeByCorrection(RecurrenceTask task, List<double[]> initialStates) {
-        // The first chunk starts from the true state, and no chunk starts from the end state of the last one.
-        int minRowCount = IntStream.range(1, series.getChunkCount() - 1)
-                .map(series::getChunkRowCount)
+    private ScannedPass convergeByCorrection(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
+        // The first group starts from the true state, and no group starts from the end state of the last one.
+        int minRowCount = IntStream.range(1, groups.getGroupCount() - 1)
+                .map(groups::getRowCount)
                 .min()
                 .orElse(Integer.MAX_VALUE);
         CorrectionProgress progress = new CorrectionProgress(task, minRowCount);
-        // Lagged states that decay within each chunk cannot change an end state, so they are not sent.
+        // Lagged states that decay within each group cannot change an end state, so they are not sent.
         List<double[]> states = minRowCount >= task.decayLength() ? List.of() : initialStates;
-        boolean computesSums = series.getChunkCount() == 1 || progress.areScansComplete();
+        boolean computesSums = groups.getGroupCount() == 1 || progress.areScansComplete();
         while (true) {
-            ScannedPass pass = runPass(computesSums ? task : task.withOutput(Output.END_STATE), states);
+            ScannedPass pass = runPass(computesSums ? task : task.withOutput(Output.END_STATE), groups, states);
             progress.recordPass(pass.scan().mismatch());
             if (computesSums && (progress.isConverged() || progress.isExhausted())) {
                 return new ScannedPass(
@@ -166,45 +170,29 @@ public final class ChunkedObjective implements Objective {
         }
     }
 
-    /** Terminates because pass {@code n} gives chunk {@code n} its true state, exactly. The scan only measures. */
-    private ScannedPass convergeByLagging(RecurrenceTask task, List<double[]> initialStates) {
-        ScannedPass pass = runPass(task, initialStates);
+    /** Terminates because pass {@code n} gives group {@code n} its true state, exactly. The scan only measures. */
+    private ScannedPass convergeByLagging(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
+        ScannedPass pass = runPass(task, groups, initialStates);
         while (pass.scan().mismatch().exceedsTolerance()) {
             List<double[]> states = new ArrayList<>(pass.endStates());
             states.removeLast();
             states.addFirst(new double[0]);
-            pass = runPass(task, states);
+            pass = runPass(task, groups, states);
         }
         return pass;
     }
 
-    private ScannedPass runPass(RecurrenceTask task, List<double[]> chunkInputs) {
-        TaskResult result = series.runTask(task.toChunkTask(), chunkInputs);
+    private ScannedPass runPass(RecurrenceTask task, GroupedChunks groups, List<double[]> chunkInputs) {
+        TaskResult result = groups.runTask(task, chunkInputs);
         List<double[]> assumedStates =
-                chunkInputs.isEmpty() ? Collections.nCopies(series.getChunkCount(), new double[0]) : chunkInputs;
+                chunkInputs.isEmpty() ? Collections.nCopies(groups.getGroupCount(), new double[0]) : chunkInputs;
         List<double[]> endStates = task.getEndStates(result);
-        BoundaryScan scan = BoundaryScan.scanStates(task, series::getChunkRowCount, assumedStates, endStates);
+        BoundaryScan scan = BoundaryScan.scanStates(task, groups::getRowCount, assumedStates, endStates);
         listener.onPass(
                 task.output() == Output.SUMS ? result.sums()[0] : Double.NaN,
                 scan.mismatch().relative());
         return new ScannedPass(
                 chunkInputs, result, endStates, scan, !scan.mismatch().exceedsTolerance());
-    }
-
-    private void checkStateSize(RecurrenceTask task) {
-        long stateBytes = 0;
-        long firstRowIndex = 0;
-        for (int chunk = 0; chunk < series.getChunkCount(); chunk++) {
-            stateBytes += (long) task.getChunkOutputLength(firstRowIndex) * Double.BYTES;
-            firstRowIndex += series.getChunkRowCount(chunk);
-        }
-        if (stateBytes > MAX_STATE_BYTES) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "the boundary states of order " + order + " on " + series.getChunkCount() + " chunks take "
-                            + (stateBytes >> 20) + " MiB, but the limit is " + (MAX_STATE_BYTES >> 20)
-                            + " MiB; raise chunk_rows or fit a shorter time range");
-        }
     }
 
     /** Lanes that overflowed count as converged, since the sums show the overflow. */

@@ -83,11 +83,18 @@ public record RecurrenceTask(
 
     /** Returns the end state of each chunk of a pass. */
     public List<double[]> getEndStates(TaskResult result) {
-        return getOutputSumLength() == 0
-                ? result.chunkOutputs()
-                : result.chunkOutputs().stream()
-                        .map(chunkOutput -> Arrays.copyOfRange(chunkOutput, getOutputSumLength(), chunkOutput.length))
-                        .toList();
+        return result.chunkOutputs().stream().map(this::getEndState).toList();
+    }
+
+    /** Returns the state in a chunk's output. An empty output gives an empty state, which stands for zero. */
+    public double[] getEndState(double[] chunkOutput) {
+        int sumLength = Math.min(getOutputSumLength(), chunkOutput.length);
+        return sumLength == 0 ? chunkOutput : Arrays.copyOfRange(chunkOutput, sumLength, chunkOutput.length);
+    }
+
+    /** Adds the compensated sums in {@code earlierOutput}, if it has any, to those in {@code chunkOutput}. */
+    public void addOutputSums(double[] earlierOutput, double[] chunkOutput) {
+        recurrence.getPrecision().addNumbers(Arrays.copyOf(earlierOutput, getOutputSumLength()), 1, chunkOutput);
     }
 
     /** Returns the recurrence's sums over all chunks of a pass whose output is {@link Output#SUMS}. */
@@ -137,7 +144,7 @@ public record RecurrenceTask(
         return BoundaryChecksum.measureMismatch(this, passSums);
     }
 
-    static RecurrenceTask fromChunkTask(ChunkTask task) {
+    public static RecurrenceTask fromChunkTask(ChunkTask task) {
         return DECODED.get(ImmutableDoubleArray.copyOf(task.parameters()));
     }
 

@@ -88,9 +88,10 @@ public final class LocalSeries implements ChunkedSeries {
     @Override
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
         Blocking.checkInterrupted();
-        return mergeResults(IntStream.range(0, getChunkCount())
+        int groupLength = task.groups().length();
+        return mergeResults(IntStream.range(0, Math.ceilDiv(getChunkCount(), groupLength))
                 .parallel()
-                .mapToObj(i -> runOnChunk(task, i, chunkInputs.isEmpty() ? new double[0] : chunkInputs.get(i)))
+                .mapToObj(group -> runOnGroup(task, group * groupLength, chunkInputs))
                 .toList());
     }
 
@@ -123,12 +124,21 @@ public final class LocalSeries implements ChunkedSeries {
         return values;
     }
 
-    private TaskResult runOnChunk(ChunkTask task, int chunkIndex, double[] chunkInput) {
-        long firstRowIndex = firstRowIndexes[chunkIndex];
-        int historyLength = (int) Math.min(task.historyLength(), firstRowIndex);
-        double[] history = readValues(firstRowIndex - historyLength, historyLength);
-        TaskInput input = new TaskInput(task, firstRowIndex, history, chunkInput);
-        return ChunkOperations.execute(chunks.apply(chunkIndex), List.of(input)).getFirst();
+    /** A group is a node of the merge tree. */
+    private TaskResult runOnGroup(ChunkTask task, int firstChunkIndex, List<double[]> chunkInputs) {
+        int endIndex = Math.min(getChunkCount(), firstChunkIndex + task.groups().length());
+        ChunkChain chain = new ChunkChain();
+        List<TaskResult> results = new ArrayList<>();
+        for (int index = firstChunkIndex; index < endIndex; index++) {
+            long firstRowIndex = firstRowIndexes[index];
+            int historyLength = (int) Math.min(task.historyLength(), firstRowIndex);
+            double[] history = readValues(firstRowIndex - historyLength, historyLength);
+            double[] chunkInput = chunkInputs.isEmpty() ? new double[0] : chunkInputs.get(index);
+            List<TaskResult> result = chain.executeNext(
+                    index, chunks.apply(index), List.of(new TaskInput(task, firstRowIndex, history, chunkInput)));
+            results.addAll(index + 1 < endIndex ? ChunkChain.dropHandedOutputs(List.of(task), index, result) : result);
+        }
+        return mergeResults(results);
     }
 
     /** Follows the cluster's merge tree, whose nodes are aligned powers of two, so that the sums have the same bits. */

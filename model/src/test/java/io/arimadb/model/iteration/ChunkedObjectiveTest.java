@@ -23,17 +23,23 @@ import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.series.ChunkChain;
+import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -48,6 +54,7 @@ class ChunkedObjectiveTest {
     private static final FitOptions UNSEEDED = FitOptions.DEFAULT.withSeedStates(false);
     private static final FitOptions PLAIN = UNSEEDED.withLagging(Lagging.PLAIN);
     private static final Order OVER_DIFFERENCED = Order.of(1, 1, 1);
+    private static final Order SEASONAL = Order.parse("(1,0,0)(0,1,1)[336]");
     private static final double[] FAST_DECAY = {0.3, 0.4};
     private static final double[] NEAR_UNIT_ROOT = {0.3, -0.99999};
 
@@ -278,13 +285,49 @@ class ChunkedObjectiveTest {
         assertThat(mismatches.getFirst()).isBetween(1e-9, 1e-4);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-0.00001, true", "-0.9999, false"})
+    void largeStatesLeaveOnlyTheEndsOfGroups(double theta, boolean skipsChunks) {
+        double[] values = generateNoise(400_003);
+        double[] coefficients = {0.4, theta};
+        LocalSeries rows = LocalSeries.of(values, 1001);
+        List<ChunkGroups> groups = new ArrayList<>();
+        InterceptedSeries series = new InterceptedSeries(rows, (task, chunkInputs) -> {
+            TaskResult result = rows.runTask(task, chunkInputs);
+            groups.add(task.groups());
+            assertThat(chunkInputs).filteredOn(state -> state.length > 0).hasSizeLessThanOrEqualTo(251);
+            assertThat(result.chunkOutputs())
+                    .filteredOn(state -> state.length > 0)
+                    .hasSizeLessThanOrEqualTo(251);
+            return result;
+        });
+        assertClose(
+                new ChunkedObjective(series, SEASONAL, FitOptions.DEFAULT, PassListener.NONE)
+                        .evaluate(coefficients, HESSIAN),
+                evaluateSequentially(values, SEASONAL, coefficients),
+                1e-10);
+        assertThat(groups).hasSize(2);
+        assertThat(groups.getFirst().skippedCount() > 0).isEqualTo(skipsChunks);
+    }
+
     @Test
-    void refusesStatesAboveTheMemoryLimit() {
-        LocalSeries series = LocalSeries.of(generateNoise(20_000), 4000);
-        Objective objective = new ChunkedObjective(
-                series, Order.parse("(0,0,0)(0,0,1)[4096]"), FitOptions.DEFAULT, PassListener.NONE);
-        assertThatThrownBy(() -> objective.evaluate(new double[] {0.5}, HESSIAN))
-                .hasMessageContainingAll("4000 chunks take 375 MiB", "raise chunk_rows");
+    void detectsThatAChunkWasHandedAnotherState() {
+        List<ChunkValues> chunks = Collections.nCopies(1000, ChunkValues.copyOf(generateNoise(1000)));
+        // Each chunk runs as a chain of its own, from an empty input.
+        InterceptedSeries series = new InterceptedSeries(
+                new LocalSeries(chunks),
+                (task, _) -> IntStream.range(0, 1000)
+                        .mapToObj(index -> new ChunkChain()
+                                .executeNext(
+                                        index,
+                                        chunks.get(index),
+                                        List.of(new TaskInput(task, 1000L * index, new double[0], new double[0])))
+                                .getFirst())
+                        .reduce(TaskResult::merge)
+                        .orElseThrow());
+        Objective objective = new ChunkedObjective(series, SEASONAL, FitOptions.DEFAULT, PassListener.NONE);
+        assertThatThrownBy(() -> objective.evaluate(new double[] {0.4, -0.9}, HESSIAN))
+                .hasMessageContaining("did not start from the end state of its predecessor");
     }
 
     @ParameterizedTest

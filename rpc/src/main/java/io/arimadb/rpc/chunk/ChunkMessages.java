@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
+import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.ChunkTaskMessage;
@@ -68,6 +69,8 @@ public final class ChunkMessages {
                 .setOperation(task.operation())
                 .setHistoryLength(task.historyLength())
                 .setParameters(encodeDoubles(task.parameters()))
+                .setGroupLengthLog2(Integer.numberOfTrailingZeros(task.groups().length()))
+                .setSkippedChunkCount(task.groups().skippedCount())
                 .build();
     }
 
@@ -99,7 +102,10 @@ public final class ChunkMessages {
 
     public static ChunkTask toTask(ChunkTaskMessage message) {
         return new ChunkTask(
-                message.getOperation(), message.getHistoryLength(), decodeDoubles(message.getParameters()));
+                message.getOperation(),
+                message.getHistoryLength(),
+                decodeDoubles(message.getParameters()),
+                new ChunkGroups(1 << message.getGroupLengthLog2(), message.getSkippedChunkCount()));
     }
 
     public static Reading toReading(ReadingMessage message) {

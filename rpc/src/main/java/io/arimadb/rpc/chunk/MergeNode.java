@@ -53,6 +53,10 @@ public record MergeNode(
         return message.build();
     }
 
+    public MergeNode withResults(List<TaskResult> value) {
+        return new MergeNode(firstChunkIndex, chunkCount, identityDigest, rowCount, value);
+    }
+
     /** Returns the index after the last chunk. */
     public int getEndChunkIndex() {
         return firstChunkIndex + chunkCount;

@@ -2,7 +2,8 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.primitives.Longs;
 import io.arimadb.common.FairExecutor;
-import io.arimadb.model.series.ChunkOperations;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.model.series.ChunkChain;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
@@ -21,10 +22,11 @@ import io.arimadb.storage.block.BlockEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.function.BiFunction;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Executes one {@link ProcessChunksRequest}. A position is an index into the request's items. */
 final class ChunkProcessor {
@@ -49,14 +51,16 @@ final class ChunkProcessor {
         ResponseCollector collector = new ResponseCollector();
         ChunkItem firstItem = request.getItems(0);
         if (!firstItem.hasPass()) {
-            processItems(collector, position -> inspectChunk(position).ifPresent(collector::addResult));
+            processChains(
+                    collector,
+                    chain -> executor.call(request.getQueueKey(), () -> inspectChunk(chain.getFirst()))
+                            .ifPresent(collector::addResult));
         } else if (firstItem.getPass().getOutputTargetsCount() > 0) {
             for (int position = 0; position < request.getItemsCount(); position++) {
                 writeOutputs(position).ifPresent(collector::addResult);
             }
         } else {
-            processItems(
-                    collector, position -> runTasks(position, (_, node) -> node).ifPresent(collector::addNode));
+            processChains(collector, chain -> runChain(chain, collector));
         }
         ProcessChunksResponse.Builder response = collector.createResponse().setPassId(request.getPassId());
         request.getItemsList().stream()
@@ -69,20 +73,58 @@ final class ChunkProcessor {
      * Starts with the chunks in memory, which loading the others could evict. Once the response is full, the remaining
      * items are left to the coordinator's next request.
      */
-    private void processItems(ResponseCollector collector, IntConsumer operation) {
-        List<Callable<Integer>> inMemory = new ArrayList<>();
-        List<Callable<Integer>> onDisk = new ArrayList<>();
-        for (int i = 0; i < request.getItemsCount(); i++) {
-            int position = i;
-            (store.isInMemory(request.getItems(i).getView()) ? inMemory : onDisk).add(() -> {
-                if (!collector.isFull()) {
-                    operation.accept(position);
-                }
-                return position;
-            });
+    private void processChains(ResponseCollector collector, Consumer<List<Integer>> operation) {
+        Map<Boolean, List<List<Integer>>> chainsByResidence = listChains().stream()
+                .collect(Collectors.partitioningBy(chain ->
+                        store.isInMemory(request.getItems(chain.getFirst()).getView())));
+        List<List<Integer>> chains = new ArrayList<>(chainsByResidence.getOrDefault(true, List.of()));
+        chains.addAll(chainsByResidence.getOrDefault(false, List.of()));
+        // One more than can run keeps the executor's queue from becoming empty.
+        TaskGroup.mapConcurrently(chains, executor.getThreadCount() + 1, chain -> {
+            if (!collector.isFull()) {
+                operation.accept(chain);
+            }
+            return chain;
+        });
+    }
+
+    /** Cuts the positions into lists in which each chunk takes a state from the one before. */
+    private List<List<Integer>> listChains() {
+        List<List<Integer>> chains = new ArrayList<>();
+        for (int position = 0; position < request.getItemsCount(); position++) {
+            int index = request.getItems(position).getIndex();
+            if (position == 0
+                    || request.getItems(position - 1).getIndex() != index - 1
+                    || tasks.stream().noneMatch(task -> task.groups().isChained(index))) {
+                chains.add(new ArrayList<>());
+            }
+            chains.getLast().add(position);
         }
-        inMemory.addAll(onDisk);
-        executor.callAll(request.getQueueKey(), inMemory);
+        return chains;
+    }
+
+    /** Stops at a missing chunk. The last chunk that ran returns its state, from which another request continues. */
+    private void runChain(List<Integer> positions, ResponseCollector collector) {
+        ChunkChain chain = new ChunkChain();
+        MergeNode previous = null;
+        for (int position : positions) {
+            Optional<MergeNode> node =
+                    executor.call(request.getQueueKey(), () -> runTasks(position, chain, (_, result) -> result));
+            if (node.isEmpty()) {
+                break;
+            }
+            if (previous != null) {
+                collector.addNode(previous.withResults(
+                        ChunkChain.dropHandedOutputs(tasks, previous.firstChunkIndex(), previous.results())));
+            }
+            previous = node.get();
+            if (collector.isFull()) {
+                break;
+            }
+        }
+        if (previous != null) {
+            collector.addNode(previous);
+        }
     }
 
     private Optional<ChunkItemResult> inspectChunk(int position) {
@@ -107,7 +149,7 @@ final class ChunkProcessor {
         });
     }
 
-    private <T> Optional<T> runTasks(int position, BiFunction<ChunkContents, MergeNode, T> finisher) {
+    private <T> Optional<T> runTasks(int position, ChunkChain chain, BiFunction<ChunkContents, MergeNode, T> finisher) {
         ChunkItem item = request.getItems(position);
         long firstRowIndex = item.getPass().getFirstRowIndex();
         return readHistory(position)
@@ -120,8 +162,10 @@ final class ChunkProcessor {
                                         1,
                                         MergeNode.computeDigest(item.getView(), firstRowIndex),
                                         chunk.getValues().getRowCount(),
-                                        ChunkOperations.execute(
-                                                chunk.getValues(), createInputs(item.getPass(), history))))));
+                                        chain.executeNext(
+                                                item.getIndex(),
+                                                chunk.getValues(),
+                                                createInputs(item.getPass(), history))))));
     }
 
     private List<TaskInput> createInputs(PassInput pass, double[] history) {
@@ -170,6 +214,7 @@ final class ChunkProcessor {
                 request.getQueueKey(),
                 () -> runTasks(
                         position,
+                        new ChunkChain(),
                         (chunk, node) -> toBatches(
                                 keyType,
                                 chunk.decodeKeys(),
