@@ -45,8 +45,8 @@ public final class ChunkEvaluation {
         startState = task.seeding() == Seeding.CHUNKS
                 ? seedStartState(rowSweep, graph, Math.clamp(seriesFirstRow, -task.decayLength(), 0))
                 : input.chunkInput();
-        // Lanes shorter than their state cost more in boundaries than they save.
-        if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + order.getMaLag()) {
+        // Lanes that are not several times longer than their state cost more in boundaries than they save.
+        if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()) {
             Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format));
             lanes = new LaneIteration(task, graph, laneSweep, rows.getLaneLength(), firstRow, startState);
         } else {

@@ -1,0 +1,47 @@
+package io.arimadb.testing.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.Estimator;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.search.SearchSession.Fit;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LargeStateTest {
+    private static final int CHUNK_COUNT = 2000;
+    private static final int CHUNK_ROW_COUNT = 32;
+
+    /** The orders share passes, have groups of different lengths, and each has groups that span two workers. */
+    @Test
+    void groupsThatSpanWorkersGiveTheBitsOfOneProcess() throws IOException, SQLException {
+        Readings readings = SearchSession.generateReadings(CHUNK_COUNT * CHUNK_ROW_COUNT);
+        try (var session = new SearchSession(ProcessCluster.getShared().connect(), "large_states")) {
+            session.loadShuffled(readings, 1);
+
+            List<Fit> fits = session.runSearch(
+                    "(1,1,1)(0,1,1)[336]; (1,1,1)(0,0,1)[168]; (1,1,1)", "chunk_rows => " + CHUNK_ROW_COUNT);
+
+            assertThat(fits).hasSize(3);
+            LocalSeries series = LocalSeries.of(readings.values(), CHUNK_COUNT);
+            for (Fit fit : fits) {
+                fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
+                assertThat(fit.chunkCount()).isEqualTo(CHUNK_COUNT);
+                FittedModel local =
+                        Estimator.fit(series, Order.parse(fit.model()), FitOptions.DEFAULT, FitListener.NONE);
+                assertThat(Doubles.toArray(fit.estimates()))
+                        .containsExactly(
+                                local.getArCoefficients(0)[0], local.getMaCoefficients(0)[0], local.getLogLikelihood());
+            }
+        }
+    }
+}
