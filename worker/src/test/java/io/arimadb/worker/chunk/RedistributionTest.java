@@ -12,6 +12,7 @@ import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
@@ -19,6 +20,8 @@ import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -100,6 +103,27 @@ class RedistributionTest {
         assertChunksAreExact(BlockSource.newBuilder().addAllWorkerIds(List.of(0, 1, 2)));
 
         assertThat(blockStores.getFirst().contains(BLOCK_ID)).isFalse();
+    }
+
+    @Test
+    void leavesTheItemsThatExceedOneResponseToTheNextRequest() {
+        assertChunksAreExact(BlockSource.newBuilder().addWorkerIds(0));
+        ChunkView view =
+                ChunkStore.toWholeView(chunkStores.getFirst().listChunks().getBuiltChunks(0));
+        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
+        for (int index = 0; index < 300; index++) {
+            request.addItemsBuilder()
+                    .setIndex(index)
+                    .setView(view)
+                    .getReadBuilder()
+                    .setCount(CHUNK_ROW_COUNT);
+        }
+
+        ProcessChunksResponse response = new ChunkClient(workers).call(0, stub -> stub.processChunks(request.build()));
+
+        assertThat(response.getSerializedSize())
+                .isBetween(ChunkLimits.TARGET_MESSAGE_BYTES, 2 * ChunkLimits.TARGET_MESSAGE_BYTES);
+        assertThat(response.getMissingIndexesList()).isEmpty();
     }
 
     private void assertChunksAreExact(BlockSource.Builder source) {
