@@ -9,10 +9,6 @@
   <artifactId>arimadb-coordinator</artifactId>
   <dependencies>
     <dependency>
-      <groupId>com.google.code.gson</groupId>
-      <artifactId>gson</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.arimadb</groupId>
       <artifactId>arimadb-model</artifactId>
     </dependency>

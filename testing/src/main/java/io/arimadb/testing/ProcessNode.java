@@ -60,6 +60,11 @@ public final class ProcessNode {
         sendSignal("STOP");
     }
 
+    /** Makes the JVM exit with a fatal error report, as a fault in native code does. */
+    public void crash() {
+        sendSignal("SEGV");
+    }
+
     public void resume() {
         sendSignal("CONT");
     }

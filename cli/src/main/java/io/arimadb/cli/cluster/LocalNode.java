@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.CrashHistory;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,6 +73,9 @@ public final class LocalNode {
         try {
             List<String> command = commands.buildCommand(spec);
             command.add(getDataDirectoryOption());
+            if (spec.role() == Role.COORDINATOR) {
+                command.addAll(1, CrashHistory.getJavaOptions(getDataDirectory()));
+            }
             // Signals from the launcher's terminal must not reach the process.
             command.addFirst(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
             ProcessBuilder builder = new ProcessBuilder(command)

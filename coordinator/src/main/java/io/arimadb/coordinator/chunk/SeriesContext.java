@@ -12,11 +12,12 @@ public final class SeriesContext {
     private final TableSnapshot snapshot;
     private final String owner;
     private final Duration waitTimeout;
-    private final Consumer<String> phaseListener;
+    private final Consumer<SeriesPhase> phaseListener;
     private final LongAdder bytesRedistributed = new LongAdder();
-    private volatile String phase = "planning";
+    private volatile SeriesPhase phase = SeriesPhase.Step.PLANNING;
 
-    public SeriesContext(TableSnapshot snapshot, String owner, Duration waitTimeout, Consumer<String> phaseListener) {
+    public SeriesContext(
+            TableSnapshot snapshot, String owner, Duration waitTimeout, Consumer<SeriesPhase> phaseListener) {
         this.snapshot = snapshot;
         this.owner = owner;
         this.waitTimeout = waitTimeout;
@@ -32,7 +33,7 @@ public final class SeriesContext {
         return snapshot.id() + ":" + owner;
     }
 
-    public void startPhase(String newPhase) {
+    public void startPhase(SeriesPhase.Step newPhase) {
         phase = newPhase;
         phaseListener.accept(newPhase);
     }
@@ -43,7 +44,7 @@ public final class SeriesContext {
                 .withListener(new RetryPolicy.OutageListener() {
                     @Override
                     public void onFailure(ArimadbException failure) {
-                        phaseListener.accept("waiting for workers: " + failure.getMessage());
+                        phaseListener.accept(new SeriesPhase.WaitingForWorkers(failure.getMessage()));
                     }
 
                     @Override

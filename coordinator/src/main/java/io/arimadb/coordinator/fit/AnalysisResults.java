@@ -1,21 +1,114 @@
 package io.arimadb.coordinator.fit;
 
-import com.google.gson.Gson;
-import com.google.gson.GsonBuilder;
+import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.forecast.Accuracy;
+import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.AnalysisResponse;
+import io.arimadb.rpc.proto.AnalysisResult;
+import io.arimadb.storage.ColumnType;
+import java.util.List;
 
-/** Carries the result records of analysis calls from the leader to the calling coordinator. */
+/** Converts between the messages of {@code analysis.proto} and the results that they carry. */
 final class AnalysisResults {
-    private static final Gson GSON =
-            new GsonBuilder().serializeSpecialFloatingPointValues().create();
-
     private AnalysisResults() {}
 
-    static AnalysisResponse toResponse(Object result) {
-        return AnalysisResponse.newBuilder().setResultJson(GSON.toJson(result)).build();
+    static AnalysisResponse toResponse(Forecast forecast) {
+        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
+        AnalysisResult.Forecast.Builder message = response.getResultBuilder()
+                .getForecastBuilder()
+                .setTimeTypeCode(forecast.timeColumnType().getCode())
+                .setLastKey(forecast.lastKey())
+                .setGrid(GridMessages.toMessage(forecast.grid()));
+        for (ForecastStep step : forecast.steps()) {
+            message.addStepsBuilder()
+                    .setStep(step.step())
+                    .setForecast(step.forecast())
+                    .setStandardError(step.standardError())
+                    .setLowerBound(step.lowerBound())
+                    .setUpperBound(step.upperBound());
+        }
+        return response.build();
     }
 
-    static <T> T fromResponse(AnalysisResponse response, Class<T> type) {
-        return GSON.fromJson(response.getResultJson(), type);
+    static AnalysisResponse toResponse(BacktestResult backtest) {
+        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
+        response.getResultBuilder()
+                .getBacktestBuilder()
+                .setOriginCount(backtest.originCount())
+                .setStepCount(backtest.stepCount())
+                .setReadingCount(backtest.readingCount())
+                .setModel(toMessage(backtest.model()))
+                .setCoverage(backtest.coverage())
+                .setNaivePeriod(backtest.naivePeriod())
+                .setNaive(toMessage(backtest.naive()));
+        return response.build();
+    }
+
+    static AnalysisResponse toResponse(List<CorrelogramLag> lags) {
+        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
+        AnalysisResult.Correlogram.Builder message = response.getResultBuilder().getCorrelogramBuilder();
+        for (CorrelogramLag lag : lags) {
+            message.addLagsBuilder()
+                    .setLag(lag.lag())
+                    .setAcf(lag.acf())
+                    .setPacf(lag.pacf())
+                    .setStandardError(lag.standardError())
+                    .setLjungBox(lag.ljungBox())
+                    .setDegreesOfFreedom(lag.degreesOfFreedom())
+                    .setPValue(lag.pValue());
+        }
+        return response.build();
+    }
+
+    static Forecast toForecast(AnalysisResult.Forecast message) {
+        return new Forecast(
+                ColumnType.fromCode(message.getTimeTypeCode()),
+                message.getLastKey(),
+                GridMessages.toGrid(message.getGrid()),
+                message.getStepsList().stream()
+                        .map(step -> new ForecastStep(
+                                step.getStep(),
+                                step.getForecast(),
+                                step.getStandardError(),
+                                step.getLowerBound(),
+                                step.getUpperBound()))
+                        .toList());
+    }
+
+    static BacktestResult toBacktest(AnalysisResult.Backtest message) {
+        return new BacktestResult(
+                message.getOriginCount(),
+                message.getStepCount(),
+                message.getReadingCount(),
+                toAccuracy(message.getModel()),
+                message.getCoverage(),
+                message.getNaivePeriod(),
+                toAccuracy(message.getNaive()));
+    }
+
+    static List<CorrelogramLag> toCorrelogram(AnalysisResult.Correlogram message) {
+        return message.getLagsList().stream()
+                .map(lag -> new CorrelogramLag(
+                        lag.getLag(),
+                        lag.getAcf(),
+                        lag.getPacf(),
+                        lag.getStandardError(),
+                        lag.getLjungBox(),
+                        lag.getDegreesOfFreedom(),
+                        lag.getPValue()))
+                .toList();
+    }
+
+    private static AnalysisResult.Accuracy.Builder toMessage(Accuracy accuracy) {
+        return AnalysisResult.Accuracy.newBuilder()
+                .setMape(accuracy.mape())
+                .setMae(accuracy.mae())
+                .setRmse(accuracy.rmse());
+    }
+
+    private static Accuracy toAccuracy(AnalysisResult.Accuracy message) {
+        return new Accuracy(message.getMape(), message.getMae(), message.getRmse());
     }
 }

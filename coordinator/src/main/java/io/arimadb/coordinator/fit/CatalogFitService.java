@@ -17,6 +17,7 @@ import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
+import io.arimadb.rpc.proto.AnalysisResult;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
@@ -161,10 +162,10 @@ public final class CatalogFitService implements FitService {
         Forecaster.checkArguments(stepCount, level);
         FitRow fit = getCompleteFit(fitId);
         if (fromNewestRows) {
-            return runAnalysis(
-                    buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
-                    Forecast.class,
-                    warningListener);
+            return AnalysisResults.toForecast(runAnalysis(
+                            buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
+                            warningListener)
+                    .getForecast());
         }
         FitResult result = requireNonNull(fit.result());
         return new Forecast(
@@ -178,7 +179,7 @@ public final class CatalogFitService implements FitService {
                 .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
                 .setOriginCount(backtest.originCount())
                 .setNaivePeriod(backtest.naivePeriod());
-        return runAnalysis(request, BacktestResult.class, warningListener);
+        return AnalysisResults.toBacktest(runAnalysis(request, warningListener).getBacktest());
     }
 
     @Override
@@ -219,13 +220,14 @@ public final class CatalogFitService implements FitService {
 
     private List<CorrelogramLag> computeCorrelogram(
             AnalysisRequest.Builder request, int maxLag, Consumer<String> warningListener) {
-        return List.of(runAnalysis(request.setCorrelogramMaxLag(maxLag), CorrelogramLag[].class, warningListener));
+        return AnalysisResults.toCorrelogram(runAnalysis(request.setCorrelogramMaxLag(maxLag), warningListener)
+                .getCorrelogram());
     }
 
-    private <T> T runAnalysis(AnalysisRequest.Builder request, Class<T> resultType, Consumer<String> warningListener) {
+    private AnalysisResult runAnalysis(AnalysisRequest.Builder request, Consumer<String> warningListener) {
         AnalysisResponse response = driver.runAnalysis(request.build());
         Optional.of(response.getWarning()).filter(warning -> !warning.isEmpty()).ifPresent(warningListener);
-        return AnalysisResults.fromResponse(response, resultType);
+        return response.getResult();
     }
 
     private AnalysisRequest.Builder buildResidualAnalysis(FitRow fit) {

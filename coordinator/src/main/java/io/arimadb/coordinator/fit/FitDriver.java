@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
@@ -34,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the catalog's unfinished fits during one epoch of leadership. It keeps nothing across epochs: the next leader
+ * Runs the catalog's unfinished fits during one epoch of leadership. It keeps no progress across epochs: the next leader
  * replays each unfinished fit from its first step, on the same pinned snapshot.
  */
 final class FitDriver implements AutoCloseable {
@@ -54,7 +55,7 @@ final class FitDriver implements AutoCloseable {
     private long lastQueuedSearchId;
     private boolean isRoundUnfinished;
 
-    private record RunningSearch(SearchQueue.Entry entry, List<FitGroup> groups, List<Thread> threads) {
+    private record RunningSearch(SearchQueue.Entry entry, Search search, List<FitGroup> groups, List<Thread> threads) {
         int getThreadCount() {
             return groups.stream().mapToInt(FitGroup::getThreadCount).sum();
         }
@@ -110,7 +111,8 @@ final class FitDriver implements AutoCloseable {
                     search.definition().getOwner(),
                     table.id(),
                     rowCount,
-                    search.getRunningFitIds().size()));
+                    search.getRunningFitIds().size(),
+                    false));
             lastQueuedSearchId = searchId;
         });
         SearchQueue.Load load = new SearchQueue.Load();
@@ -134,10 +136,10 @@ final class FitDriver implements AutoCloseable {
         Map<SeriesKey, List<RunningFit>> fitsBySeries = search.getRunningFitIds().stream()
                 .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows))
                 .collect(Collectors.groupingBy(fit -> request.series().resolveFor(fit.getOrder())));
-        RunningSearch running = new RunningSearch(entry, new ArrayList<>(), new ArrayList<>());
+        RunningSearch running = new RunningSearch(entry, search, new ArrayList<>(), new ArrayList<>());
         fitsBySeries.forEach((seriesKey, fits) -> {
             FitGroup group = new FitGroup(fits, request.fitOptions(), this::finishFit);
-            Function<Consumer<String>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
+            Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
                     SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
             running.groups().add(group);
             running.threads().add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));

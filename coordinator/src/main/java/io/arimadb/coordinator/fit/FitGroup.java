@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.model.Estimator;
 import io.arimadb.model.FitOptions;
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
 final class FitGroup {
@@ -28,9 +28,7 @@ final class FitGroup {
     private final Consumer<FitOutcome> outcomeListener;
     private final Queue<RunningFit> unstartedFits;
     private final AtomicInteger unfinishedCount;
-    private volatile String seriesPhase = "planning";
-    /** The series' phase when it waits for nothing, in which case each fit shows its own phase. */
-    private volatile @Nullable String readyPhase;
+    private volatile SeriesPhase seriesPhase = SeriesPhase.Step.PLANNING;
 
     FitGroup(List<RunningFit> fits, FitOptions options, Consumer<FitOutcome> outcomeListener) {
         this.fits = fits;
@@ -45,12 +43,11 @@ final class FitGroup {
      *
      * @param seriesOpener takes the series' phase listener
      */
-    void runFits(Function<Consumer<String>, TableSeries> seriesOpener) {
+    void runFits(Function<Consumer<SeriesPhase>, TableSeries> seriesOpener) {
         // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
         try (TableSeries series = seriesOpener.apply(phase -> seriesPhase = phase);
                 ExecutorService threads = Executors.newThreadPerTaskExecutor(
                         Thread.ofPlatform().daemon().name("fit").factory())) {
-            readyPhase = seriesPhase;
             List<Runnable> tasks = Stream.generate(() -> createFitTask(series))
                     .limit(getThreadCount())
                     .toList();
@@ -65,10 +62,12 @@ final class FitGroup {
     }
 
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {
-        String phase = seriesPhase;
+        SeriesPhase phase = seriesPhase;
         for (RunningFit fit : fits) {
             ProgressResponse.Fit.Builder progress = fit.getProgress(includePasses);
-            response.putFits(fit.getFitId(), (phase.equals(readyPhase) ? progress : progress.setPhase(phase)).build());
+            response.putFits(
+                    fit.getFitId(),
+                    (phase == SeriesPhase.Step.FITTING ? progress : progress.setPhase(phase.getDescription())).build());
         }
     }
 

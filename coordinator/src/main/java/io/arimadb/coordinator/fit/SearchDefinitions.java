@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.model.FitOptions;
@@ -64,7 +65,7 @@ final class SearchDefinitions {
             TableSnapshot table,
             SeriesKey key,
             Duration waitTimeout,
-            Consumer<String> phaseListener) {
+            Consumer<SeriesPhase> phaseListener) {
         return new SeriesRequest(
                 table, key, null, Math.toIntExact(request.chunkRows()), request.owner(), waitTimeout, phaseListener);
     }

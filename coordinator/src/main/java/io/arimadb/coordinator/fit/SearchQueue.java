@@ -36,7 +36,8 @@ final class SearchQueue {
         LONG
     }
 
-    record Entry(long searchId, String owner, long tableId, long rowCount, int fitCount) {
+    /** Searches that were running at a crash run one at a time, so that the next crash identifies its cause. */
+    record Entry(long searchId, String owner, long tableId, long rowCount, int fitCount, boolean isCrashSuspect) {
         private SizeClass getSizeClass() {
             if (rowCount <= MAX_SHORT_ROW_COUNT) {
                 return SizeClass.SHORT;
@@ -50,7 +51,10 @@ final class SearchQueue {
         private final Map<SizeClass, Multiset<String>> ownersBySizeClass = new EnumMap<>(SizeClass.class);
         private final Map<Long, Multiset<String>> ownersByTableId = new HashMap<>();
 
+        private boolean hasCrashSuspect;
+
         void addFits(Entry search, int fitCount) {
+            hasCrashSuspect |= search.isCrashSuspect();
             getClassFits(search).add(search.owner(), fitCount);
             getTableFits(search).add(search.owner(), fitCount);
         }
@@ -60,6 +64,9 @@ final class SearchQueue {
         }
 
         private boolean hasCapacityFor(Entry search) {
+            if (hasCrashSuspect && search.isCrashSuspect()) {
+                return false;
+            }
             int ownerFitCount = getOwnerFitCount(search);
             boolean isFirstSearch = ownerFitCount == 0;
             return ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER

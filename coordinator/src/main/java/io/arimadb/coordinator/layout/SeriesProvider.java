@@ -10,6 +10,7 @@ import io.arimadb.coordinator.chunk.ChunkMaintenance;
 import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
@@ -51,7 +52,7 @@ public final class SeriesProvider implements SeriesSource {
     public TableSeries open(SeriesRequest request) {
         SeriesContext context =
                 new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
-        context.startPhase("planning");
+        context.startPhase(SeriesPhase.Step.PLANNING);
         List<CountedInterval> intervals = planIntervals(context, request);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
         Collection<WorkerStatus> workers =
@@ -59,9 +60,9 @@ public final class SeriesProvider implements SeriesSource {
         maintenance.awaitInventory();
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
         try {
-            context.startPhase("redistributing");
+            context.startPhase(SeriesPhase.Step.REDISTRIBUTING);
             SeriesAssembler assembler = new SeriesAssembler(dispatcher, context, request, chunks);
-            context.startPhase("fitting");
+            context.startPhase(SeriesPhase.Step.FITTING);
             Duration passDuration = estimatePassDuration(rowCount, chunks.size(), workers);
             return DistributedSeries.create(
                     assembler,

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.layout;
 
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.readings.TimeGrid;
 import java.time.Duration;
@@ -23,7 +24,7 @@ public record SeriesRequest(
         int chunkRows,
         String owner,
         Duration waitTimeout,
-        Consumer<String> phaseListener) {
+        Consumer<SeriesPhase> phaseListener) {
 
     public int valueColumnIndex() {
         return snapshot.schema().getColumnIndex(key.valueColumn());

@@ -113,7 +113,7 @@ class FitServiceTest {
     void fitIgnoresWritesDropAndFailoverAfterItsSubmission() {
         source.blockTable("load");
         long searchId = submitSearch("load", "(1,0,1)");
-        waitForPhase(searchId, LocalSeriesSource.BLOCKED_PHASE);
+        waitForPhase(searchId, LocalSeriesSource.BLOCKED_PHASE.getDescription());
         fixture.appendRows("load", 1000, 1999);
         fixture.dropTable("load");
         catalog.startNewEpoch();
@@ -134,7 +134,7 @@ class FitServiceTest {
     void cancellationStopsTheThreadsAndDeletionRemovesTheFits() {
         source.blockTable("load");
         long searchId = submitSearch("load", "(0..9,0,0..9)");
-        waitForPhase(searchId, LocalSeriesSource.BLOCKED_PHASE);
+        waitForPhase(searchId, LocalSeriesSource.BLOCKED_PHASE.getDescription());
         assertRefused(
                 ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "running",

@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
@@ -33,7 +34,7 @@ import java.util.stream.LongStream;
 
 /** Serves every table as one fixed AR(1) series, whose keys are the row indexes, cut to the table's row count. */
 final class LocalSeriesSource implements SeriesSource {
-    static final String BLOCKED_PHASE = "waiting for workers: blocked by the test";
+    static final SeriesPhase BLOCKED_PHASE = new SeriesPhase.WaitingForWorkers("blocked by the test");
 
     private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
     private final AtomicInteger openCount = new AtomicInteger();
@@ -76,7 +77,7 @@ final class LocalSeriesSource implements SeriesSource {
         if (rowCount == 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "timed out waiting for workers");
         }
-        request.phaseListener().accept("fitting");
+        request.phaseListener().accept(SeriesPhase.Step.FITTING);
         return new Series(
                 createSeries(Longs.min(rowCount - 1, 9_999, request.rowOptions().lastKey()) + 1), request, _ -> {});
     }

@@ -73,7 +73,7 @@ final class SimulatedSearch {
                 Lists.transform(chunks, ChunkReference::ofWholeChunk),
                 Collections.nCopies(chunks.size(), SimulatedChunkService.CHUNK_ROW_COUNT));
         SeriesContext context =
-                new SeriesContext(snapshot, "analyst", waitTimeout, newPhase -> phase = newPhase.toString());
+                new SeriesContext(snapshot, "analyst", waitTimeout, newPhase -> phase = newPhase.getDescription());
         startPass(leader, new PassRunner(leader.dispatcher, context, sequence, leader.epoch), 1);
     }
 
