@@ -7,6 +7,7 @@ import io.arimadb.benchmarks.load.CopyBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
+import io.arimadb.benchmarks.survey.RankCommand;
 import io.arimadb.benchmarks.survey.SurveyCommand;
 import io.arimadb.cli.Main;
 import picocli.CommandLine.Command;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             SearchBenchmark.class,
             SequentialBenchmark.class,
             SurveyCommand.class,
+            RankCommand.class,
             AnalystsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,

@@ -4,6 +4,7 @@ import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.applyFactor;
 import static io.arimadb.model.TestSeries.rescaleValues;
 import static io.arimadb.model.TestSeries.simulateAr1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -70,6 +71,13 @@ class RankScoresTest {
     }
 
     @Test
+    void maRootWhoseTransientOutlastsTheRowsCostsTwiceTheLogOfTheirCount() {
+        assertThat(scoreMa1(-0.997, 1000)).isEqualTo(scoreMa1(0.5, 1000));
+        assertThat(scoreMa1(-0.999, 1000) - scoreMa1(0.5, 1000)).isCloseTo(2 * Math.log(1000), withinPercentage(1e-9));
+        assertThat(scoreMa1(-0.999, 3_000_000_000L)).isEqualTo(scoreMa1(0.5, 3_000_000_000L));
+    }
+
+    @Test
     void orderWithoutACompleteFitDoesNotShortenTheCommonRows() {
         double[] values = simulateAr1(100, 4);
         List<Fit> fits = fitOrders(values, "(0,0,0); (1,0,0); (0,1,0)[97]").subList(0, 2);
@@ -85,6 +93,14 @@ class RankScoresTest {
         Fit storedFit = new Fit(fits.getFirst().model(), new RankScores(Map.of()));
 
         assertThat(rankOrders(List.of(storedFit, fits.getLast()))).endsWith(Order.of(1, 0, 0));
+    }
+
+    private static double scoreMa1(double ma, long rowCount) {
+        double[] unused = {};
+        FittedModel model = new FittedModel(
+                Order.of(0, 0, 1), new double[] {ma}, unused, rowCount, 100, false, 0, 0, unused, unused);
+        return requireNonNull(
+                RankScores.compute(model, Map.of(0, 100.0)).scoresByStartRow().get(0));
     }
 
     private static List<Fit> fitOrders(double[] values, String orderList) {

@@ -47,15 +47,33 @@ class RealSeriesTest {
         });
     }
 
+    /** The first order conditions on a heat wave, and so has the lower variance. The last has too few rows. */
+    @Test
+    void fitsAreRankedOnCommonRows() throws IOException {
+        runCommand("load --table summer", getFile("vic_elec")).checkSuccess();
+        String command = "fit --table summer --value-column Demand --json"
+                + " --time-from 2014-01-06T00:00+11 --time-to 2014-03-30T23:30+11"
+                + " --orders (1,1,0)(0,1,1)[48](4,1,0)[336];(2,0,1)(1,0,1)[48](0,1,1)[336];(0,0,0)(11,1,0)[336]";
+
+        for (String option : List.of(" --chunk-rows 1024", " --sequential")) {
+            List<JsonObject> fits = Arimadb.parseRows(runCommand(command + option));
+
+            assertThat(fits).map(fit -> fit.get("rank").toString()).containsExactly("2", "1", "null");
+            assertThat(fits.get(0).get("residual_variance").getAsDouble())
+                    .isLessThan(fits.get(1).get("residual_variance").getAsDouble());
+        }
+    }
+
     @ParameterizedTest
-    @CsvSource({"vic_elec, Demand, 365, 4.6, 7.06", "taylor, demand_mw, 14, 1.2, 1.73"})
+    @CsvSource({"vic_elec, Time, Demand, 365, 4.6, 7.06", "taylor, time, demand_mw, 14, 1.2, 1.73"})
     void doubleSeasonalModelMeetsItsDayAheadError(
-            String table, String column, int dayCount, double maxMape, String naiveMape) throws IOException {
+            String table, String timeColumn, String column, int dayCount, double maxMape, String naiveMape)
+            throws IOException {
         runCommand("load --table " + table, getFile(table)).checkSuccess();
 
         String fitId = queryText("""
                 SELECT fit_id FROM arima_fit('%1$s', '%2$s', '(2,0,1)(1,0,1)[48](0,1,1)[336]', chunk_rows => 1024,
-                    time_to => (SELECT time FROM %1$s ORDER BY time DESC OFFSET %3$s LIMIT 1))""".formatted(table, column, 48 * dayCount));
+                    time_to => (SELECT "%4$s" FROM %1$s ORDER BY 1 DESC OFFSET %3$s LIMIT 1))""".formatted(table, column, 48 * dayCount, timeColumn));
 
         String backtest = " FROM arima_backtest(%s, 48, %s)".formatted(fitId, dayCount);
         assertThat(Double.parseDouble(queryText("SELECT mape" + backtest))).isBetween(0.9 * maxMape, maxMape);

@@ -1,0 +1,69 @@
+package io.arimadb.benchmarks.survey;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One of R's series, cut at a forecast origin.
+ *
+ * @param period 1 if the series is not quarterly or monthly
+ * @param peerError the mean absolute error of {@code auto.arima} on {@code heldOutValues}
+ */
+record HeldOutCase(int period, double peerError, double[] trainingValues, double[] heldOutValues) {
+    /** Runs R. Origin {@code i} is {@code i} horizons before the end of a series. */
+    static List<HeldOutCase> loadCases(List<String> packages, List<Integer> origins, int processCount)
+            throws IOException {
+        Path script = Files.createTempFile("arimadb-rank-", ".R");
+        try {
+            Files.write(script, Resources.toByteArray(Resources.getResource(HeldOutCase.class, "auto-arima.R")));
+            List<String> command = new ArrayList<>(
+                    List.of("Rscript", script.toString(), Joiner.on(',').join(origins)));
+            command.addAll(packages);
+            return Programs.run(Map.of("MC_CORES", Integer.toString(processCount)), command)
+                    .checkSuccess()
+                    .lines()
+                    .map(HeldOutCase::parseLine)
+                    .toList();
+        } finally {
+            Files.delete(script);
+        }
+    }
+
+    String getOrders() {
+        return period == 1 ? "(0..5,0..2,0..5)" : "(0..2,0..1,0..2)(0..1,0..1,0..1)[" + period + "]";
+    }
+
+    /** Returns the mean absolute error of {@code model} divided by that of {@code auto.arima}. */
+    double computeErrorRatio(FittedModel model) {
+        return Forecaster.forecast(model, heldOutValues.length, 0.95).stream()
+                        .mapToDouble(step -> Math.abs(step.forecast() - heldOutValues[step.step() - 1]))
+                        .average()
+                        .orElseThrow()
+                / peerError;
+    }
+
+    private static HeldOutCase parseLine(String line) {
+        double[] fields = Splitter.on(',')
+                .splitToStream(line)
+                .skip(1)
+                .mapToDouble(Double::parseDouble)
+                .toArray();
+        int originIndex = fields.length - (int) fields[1];
+        return new HeldOutCase(
+                (int) fields[0],
+                fields[2],
+                Arrays.copyOfRange(fields, 3, originIndex),
+                Arrays.copyOfRange(fields, originIndex, fields.length));
+    }
+}
