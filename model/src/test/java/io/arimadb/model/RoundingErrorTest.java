@@ -37,7 +37,8 @@ class RoundingErrorTest {
     @Test
     void zeroStartReachesTheSameMinimumWheneverItSwitchesPrecision() {
         double[] values = new double[7787];
-        new SeriesGenerator(new SeriesSpec(values.length, List.of(), 2, List.of(), 0, 1, 1727, false, false))
+        new SeriesGenerator(new SeriesSpec(
+                        values.length, List.of(), 2, List.of(), 0, 1, 1727, false, SeriesSpec.Shape.ARIMA))
                 .generateValues(values, values.length);
         FitOptions options = FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO);
         for (String order : List.of("(0,0,4)", "(0,0,5)")) {

@@ -83,7 +83,7 @@ public final class AnalystsBenchmark implements Callable<Integer> {
         SeriesDefinition definition = new SeriesDefinition(index, scale);
         try (Connection connection = cluster.connect()) {
             Stopwatch stopwatch = Stopwatch.createStarted();
-            SearchClient client = new SearchClient(connection, definition.getTableName());
+            SearchClient client = definition.createClient(connection);
             TrackedSeries series = TrackedSeries.prepareTable(definition, client);
             client.runSearch("(9,1,0)");
             System.err.printf("prepared %s, %,d rows, in %s%n", client.table(), series.getRowCount(0), stopwatch);
@@ -113,7 +113,8 @@ public final class AnalystsBenchmark implements Callable<Integer> {
 
     private void invalidateLayout(TrackedSeries series) throws SQLException {
         try (Connection connection = cluster.connect()) {
-            new SearchClient(connection, series.getDefinition().getTableName())
+            series.getDefinition()
+                    .createClient(connection)
                     .invalidateLayout(series.getRowCount(series.getStartedWriteCount()));
         }
     }

@@ -91,7 +91,7 @@ final class AnswerChecker {
         SeriesSpec spec = search.series().getDefinition().createSpec();
         String trueOrder =
                 "(%s,%s,%s)".formatted(spec.ar().size(), spec.d(), spec.ma().size());
-        if (!spec.loadShaped() && model.model().equals(trueOrder)) {
+        if (spec.shape() == SeriesSpec.Shape.ARIMA && model.model().equals(trueOrder)) {
             List<Double> expected =
                     Stream.concat(spec.ar().stream(), spec.ma().stream()).toList();
             boolean matches = IntStream.range(0, expected.size())

@@ -35,10 +35,10 @@ final class OpenLoopRun {
         this.writeWaits = writeWaits;
     }
 
-    void scheduleSearch(double seconds, Analyst analyst, TrackedSeries series) {
-        scheduleRequest(seconds, "search " + analyst.orders(), analyst.connections(), series, client -> {
+    void scheduleSearch(double seconds, Analyst analyst, TrackedSeries series, String orders) {
+        scheduleRequest(seconds, "search " + orders, analyst.connections(), series, client -> {
             int minWriteCount = series.getAcknowledgedWriteCount();
-            SearchResult result = client.runSearch(analyst.orders());
+            SearchResult result = client.runSearch(orders);
             searches.add(new CompletedSearch(
                     series, seconds, getElapsedSeconds(), minWriteCount, series.getStartedWriteCount(), result));
         });
@@ -74,7 +74,7 @@ final class OpenLoopRun {
             Blocking.sleep(Duration.ofNanos((long) ((seconds - getElapsedSeconds()) * 1e9)));
             try {
                 connections.callWithConnection(connection -> {
-                    request.execute(new SearchClient(connection, table));
+                    request.execute(series.getDefinition().createClient(connection));
                     return true;
                 });
             } catch (Exception e) {

@@ -1,7 +1,9 @@
 package io.arimadb.benchmarks.analysts;
 
+import io.arimadb.benchmarks.search.SearchClient;
 import io.arimadb.benchmarks.search.SeriesShape;
 import io.arimadb.model.generator.SeriesSpec;
+import java.sql.Connection;
 
 /**
  * One of the workload's series, largest first: two of 3e9 rows, six of 3e8, and the rest from 3e7 down to 5e4.
@@ -14,12 +16,16 @@ record SeriesDefinition(int index, double scale) {
     private static final int FIRST_GEOMETRIC_INDEX = 8;
     private static final long MIN_ROW_COUNT = 20_000;
 
+    SearchClient createClient(Connection connection) {
+        return new SearchClient(connection, getTableName(), createSpec().getKeyStep());
+    }
+
     String getTableName() {
         return "bench_series_" + index;
     }
 
     SeriesSpec createSpec() {
-        SeriesShape shape = index % 4 == 3 ? SeriesShape.LOAD : SeriesShape.ARIMA;
+        SeriesShape shape = index % 4 == 3 ? SeriesShape.ARIMA : SeriesShape.FEEDERS;
         return shape.createSpec(Math.max(MIN_ROW_COUNT, Math.round(getUnscaledRowCount() * scale)), index + 1);
     }
 

@@ -17,7 +17,7 @@ final class TrackedSeries {
     /** A table is reused until earlier invocations have made it this much longer. */
     private static final double MAX_GROWTH_FACTOR = 1.01;
 
-    private record Write(long firstKey, List<Double> values, long resultingRowCount) {}
+    private record Write(long firstRow, List<Double> values, long resultingRowCount) {}
 
     private final List<Write> startedWrites = new CopyOnWriteArrayList<>();
     private final SeriesDefinition definition;
@@ -71,11 +71,11 @@ final class TrackedSeries {
     /** Changes the day that starts at {@code relativePosition}, from 0 to 1, of the series. */
     synchronized void correctRows(SearchClient client, double relativePosition) throws SQLException {
         commitPendingWrite(client);
-        long firstKey = (long) (relativePosition * (initialRowCount - ROWS_PER_WRITE));
-        List<Double> values = client.readValues(firstKey, ROWS_PER_WRITE).stream()
+        long firstRow = (long) (relativePosition * (initialRowCount - ROWS_PER_WRITE));
+        List<Double> values = client.readValues(firstRow, ROWS_PER_WRITE).stream()
                 .map(value -> value + CORRECTION)
                 .toList();
-        startedWrites.add(new Write(firstKey, values, getRowCount(acknowledgedWriteCount)));
+        startedWrites.add(new Write(firstRow, values, getRowCount(acknowledgedWriteCount)));
         commitPendingWrite(client);
     }
 
@@ -89,7 +89,7 @@ final class TrackedSeries {
         new SeriesGenerator(definition.createSpec()).generateValues(values, (int) initialRowCount);
         for (int i = 0; i < writeCount; i++) {
             Write write = startedWrites.get(i);
-            System.arraycopy(Doubles.toArray(write.values()), 0, values, (int) write.firstKey(), ROWS_PER_WRITE);
+            System.arraycopy(Doubles.toArray(write.values()), 0, values, (int) write.firstRow(), ROWS_PER_WRITE);
         }
         return values;
     }
@@ -98,7 +98,7 @@ final class TrackedSeries {
     private void commitPendingWrite(SearchClient client) throws SQLException {
         if (acknowledgedWriteCount < startedWrites.size()) {
             Write write = startedWrites.getLast();
-            client.replaceValues(write.firstKey(), ROWS_PER_WRITE, write.values());
+            client.replaceValues(write.firstRow(), ROWS_PER_WRITE, write.values());
             acknowledgedWriteCount = startedWrites.size();
         }
     }

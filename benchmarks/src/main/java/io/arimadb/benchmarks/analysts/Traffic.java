@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks.analysts;
 
+import io.arimadb.benchmarks.search.RandomOrders;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Option;
@@ -26,6 +27,9 @@ final class Traffic {
     @Option(names = "--searches", description = "Searches in each run.")
     private int searchCount = 40;
 
+    @Option(names = "--largest-share", description = "The share of a burst's searches that are on the largest series.")
+    private double largestShare = 0.375;
+
     @Option(names = "--window", description = "Seconds within which a run's requests arrive.")
     double windowSeconds = 10;
 
@@ -35,7 +39,7 @@ final class Traffic {
     /** @param series all series, largest first */
     void scheduleRequests(OpenLoopRun run, List<Analyst> analysts, List<TrackedSeries> series, RandomGenerator random) {
         List<TrackedSeries> searchedSeries = switch (scenario) {
-            case BURST -> series;
+            case BURST -> series.subList(1, series.size());
             case COLD_SORT ->
                 series.stream()
                         .filter(candidate -> candidate.getDefinition().isShort())
@@ -43,11 +47,14 @@ final class Traffic {
             case COLD_SERIES -> series.subList(0, 1);
         };
         if (scenario == Scenario.COLD_SORT) {
-            run.scheduleSearch(0, analysts.getFirst(), series.getFirst());
+            run.scheduleSearch(0, analysts.getFirst(), series.getFirst(), RandomOrders.drawList(random));
         }
         for (int i = 0; i < searchCount; i++) {
             double seconds = scenario == Scenario.COLD_SERIES ? 0 : random.nextDouble() * windowSeconds;
-            run.scheduleSearch(seconds, analysts.get(i % analysts.size()), drawSeries(searchedSeries, random));
+            TrackedSeries searched = scenario == Scenario.BURST && i < largestShare * searchCount
+                    ? series.getFirst()
+                    : drawSeries(searchedSeries, random);
+            run.scheduleSearch(seconds, analysts.get(i % analysts.size()), searched, RandomOrders.drawList(random));
         }
         for (int i = 0; i < writesPerSecond * windowSeconds; i++) {
             scheduleWrite(run, drawSeries(series, random), random);

@@ -5,7 +5,9 @@ import io.arimadb.model.FittedModel;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The part of a fit that benchmarks check. Equal rows are bit-identical.
@@ -37,6 +39,11 @@ public record ModelRow(String model, long rowCount, List<Double> estimates) {
                 Doubles.asList(Doubles.concat(
                         model.getArCoefficients(0), model.getMaCoefficients(0), new double[] {model.getLogLikelihood()
                         })));
+    }
+
+    /** Returns the order list that fits {@code models}. */
+    static String listOrders(Collection<ModelRow> models) {
+        return models.stream().map(ModelRow::model).collect(Collectors.joining(";"));
     }
 
     /** Returns the largest relative difference of an estimate from that of {@code reference}. */

@@ -18,7 +18,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +34,11 @@ public final class SearchBenchmark implements Callable<Integer> {
     private static final int ROWS_PER_DAY = 48;
 
     private final Measurements measurements = new Measurements();
+
+    /** The models of the current series' generated rows, by order. */
+    private final Map<String, ModelRow> originalModels = new TreeMap<>();
+
+    private RandomGenerator random = new SplittableRandom(0);
 
     @Mixin
     private BenchmarkCluster cluster = new BenchmarkCluster();
@@ -48,8 +57,11 @@ public final class SearchBenchmark implements Callable<Integer> {
     @Option(names = "--repeats", description = "Times each series this often, discarding its layout in between.")
     private int repeatCount = 1;
 
-    @Option(names = "--warm-searches", description = "Warm searches after each cold one.")
-    private int warmCount = 1;
+    @Option(names = "--warm-searches", description = "Warm searches after each cold one. Each is then repeated.")
+    private int warmCount = 5;
+
+    @Option(names = "--write-rounds", description = "Rounds of an append and a correction after the warm searches.")
+    private int writeRoundCount = 1;
 
     @Option(
             names = "--pause",
@@ -59,8 +71,8 @@ public final class SearchBenchmark implements Callable<Integer> {
     @Option(names = "--keep", description = "Keep the tables, and reuse those that exist.")
     private boolean keepsTables;
 
-    @Option(names = "--skip-writes", description = "Do not time searches after writes.")
-    private boolean skipsWrites;
+    @Option(names = "--skip-cold", description = "With --keep, leave an existing table laid out.")
+    private boolean skipsCold;
 
     @Option(names = "--verify", description = "Compare each series' models with a sequential fit in this process.")
     private boolean verifies;
@@ -73,9 +85,11 @@ public final class SearchBenchmark implements Callable<Integer> {
         try (Connection connection = cluster.connect()) {
             for (int runIndex = 0; runIndex < runCount; runIndex++) {
                 SeriesSpec spec = series.createSpec(runIndex);
+                originalModels.clear();
+                random = new SplittableRandom(spec.seed());
                 SearchClient client = prepareTable(connection, spec);
                 for (int repeatIndex = 0; repeatIndex < repeatCount; repeatIndex++) {
-                    if (keepsTables || repeatIndex > 0) {
+                    if ((keepsTables && !skipsCold) || repeatIndex > 0) {
                         client.invalidateLayout(spec.rowCount());
                     }
                     runSeries(client, spec, runIndex == 0 && repeatIndex == 0);
@@ -91,7 +105,7 @@ public final class SearchBenchmark implements Callable<Integer> {
 
     private SearchClient prepareTable(Connection connection, SeriesSpec spec) throws SQLException {
         String table = Ascii.toLowerCase("bench_%s_%s_%s".formatted(series.shape, spec.rowCount(), spec.seed()));
-        SearchClient client = new SearchClient(connection, table);
+        SearchClient client = new SearchClient(connection, table, spec.getKeyStep());
         if (!keepsTables
                 || !connection.getMetaData().getTables(null, null, table, null).next()) {
             Stopwatch stopwatch = Stopwatch.createStarted();
@@ -106,45 +120,58 @@ public final class SearchBenchmark implements Callable<Integer> {
             client.runSearch(preparationOrders);
         }
         String state = preparationOrders == null ? "cold" : "warm after " + preparationOrders;
-        List<ModelRow> models = timeSearch(client, isFirst ? "first " + state : state, spec.rowCount());
+        if (!skipsCold) {
+            checkOriginalModels(
+                    timeSearch(client, isFirst ? "first " + state : state, series.drawOrders(random), spec.rowCount()));
+        }
         Blocking.sleep(Duration.ofSeconds(pauseSeconds));
         for (int i = 0; i < warmCount; i++) {
-            checkState(timeSearch(client, "warm", spec.rowCount()).equals(models), "the warm search gave other models");
+            String orders = series.drawOrders(random);
+            checkOriginalModels(timeSearch(client, "warm", orders, spec.rowCount()));
+            checkOriginalModels(timeSearch(client, "warm, repeated", orders, spec.rowCount()));
         }
-        if (!skipsWrites) {
-            timeSearchesAfterWrites(client, spec.rowCount(), models);
+        for (int i = 0; i < writeRoundCount; i++) {
+            timeSearchesAfterWrites(client, series.drawOrders(random), spec.rowCount());
         }
+        List<ModelRow> models = List.copyOf(originalModels.values());
         if (modelsFile != null && isFirst) {
             Files.writeString(modelsFile, new Gson().toJson(models));
         }
         if (verifies) {
-            SequentialBenchmark.compareModels(SequentialBenchmark.fitModels(spec, series.orders, true), models);
+            SequentialBenchmark.compareModels(
+                    SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), true), models);
+        }
+    }
+
+    private void checkOriginalModels(List<ModelRow> models) {
+        for (ModelRow model : models) {
+            ModelRow earlier = originalModels.computeIfAbsent(model.model(), _ -> model);
+            checkState(model.equals(earlier), "the same rows gave %s, and earlier %s", model, earlier);
         }
     }
 
     /** Ends by undoing both writes, which must restore the original models. */
-    private void timeSearchesAfterWrites(SearchClient client, long rowCount, List<ModelRow> originalModels)
-            throws SQLException {
+    private void timeSearchesAfterWrites(SearchClient client, String orders, long rowCount) throws SQLException {
+        checkOriginalModels(client.runSearch(orders).models());
         client.replaceValues(
                 rowCount,
                 0,
                 client.readValues(rowCount - ROWS_PER_DAY, ROWS_PER_DAY).reversed());
-        List<ModelRow> appendedModels = timeSearch(client, "after an append", rowCount + ROWS_PER_DAY);
+        List<ModelRow> appendedModels = timeSearch(client, "after an append", orders, rowCount + ROWS_PER_DAY);
         List<Double> originalValues = client.readValues(rowCount / 2, ROWS_PER_DAY);
         client.replaceValues(rowCount / 2, ROWS_PER_DAY, Lists.transform(originalValues, value -> value + 5));
         checkState(
-                !timeSearch(client, "after a correction", rowCount + ROWS_PER_DAY)
+                !timeSearch(client, "after a correction", orders, rowCount + ROWS_PER_DAY)
                         .equals(appendedModels),
                 "the correction did not change the models");
         client.replaceValues(rowCount / 2, ROWS_PER_DAY, originalValues);
         client.replaceValues(rowCount, ROWS_PER_DAY, List.of());
-        checkState(
-                timeSearch(client, "after undoing both", rowCount).equals(originalModels),
-                "undoing the writes did not restore the models");
+        checkOriginalModels(timeSearch(client, "after undoing both", orders, rowCount));
     }
 
-    private List<ModelRow> timeSearch(SearchClient client, String caseName, long expectedRowCount) throws SQLException {
-        SearchResult result = client.runSearch(series.orders);
+    private List<ModelRow> timeSearch(SearchClient client, String caseName, String orders, long expectedRowCount)
+            throws SQLException {
+        SearchResult result = client.runSearch(orders);
         checkState(
                 result.models().stream().allMatch(model -> model.rowCount() == expectedRowCount),
                 "expected %s rows in %s",

@@ -2,6 +2,7 @@ package io.arimadb.benchmarks.search;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ascii;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.storage.KeyRangeSet;
 import java.sql.Connection;
@@ -14,8 +15,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** What an analyst does with one generated table, over SQL. {@code table} is a plain identifier. */
-public record SearchClient(Connection connection, String table) {
+/**
+ * What an analyst does with one generated table, over SQL.
+ *
+ * @param table a plain identifier
+ * @param keyStep {@link SeriesSpec#getKeyStep}
+ */
+public record SearchClient(Connection connection, String table, long keyStep) {
     public static final String TWELVE_ORDERS = "(0..3,1,0..2)";
 
     /**
@@ -32,11 +38,15 @@ public record SearchClient(Connection connection, String table) {
             long bytesRedistributed,
             long snapshotVersion) {}
 
+    public SearchClient(Connection connection, String table) {
+        this(connection, table, 1);
+    }
+
     /** Replaces the table. */
     public void generateTable(SeriesSpec spec) throws SQLException {
         dropTable();
         execute(("SELECT * FROM arima_generate('%s', row_count => %s, ar => ARRAY%s::float8[], d => %s,"
-                        + " ma => ARRAY%s::float8[], mean => %s, noise_scale => %s, seed => %s, shuffle => %s%s)")
+                        + " ma => ARRAY%s::float8[], mean => %s, noise_scale => %s, seed => %s, shuffle => %s, shape => '%s')")
                 .formatted(
                         table,
                         spec.rowCount(),
@@ -47,7 +57,7 @@ public record SearchClient(Connection connection, String table) {
                         spec.noiseScale(),
                         spec.seed(),
                         spec.shuffle(),
-                        spec.loadShaped() ? ", shape => 'load'" : ""));
+                        Ascii.toLowerCase(spec.shape().name())));
     }
 
     public void dropTable() throws SQLException {
@@ -83,11 +93,11 @@ public record SearchClient(Connection connection, String table) {
         }
     }
 
-    public List<Double> readValues(long firstKey, int count) throws SQLException {
+    public List<Double> readValues(long firstRow, int count) throws SQLException {
         List<Double> values = new ArrayList<>();
         try (Statement statement = connection.createStatement()) {
             ResultSet rows = statement.executeQuery("SELECT value FROM %s WHERE ts BETWEEN %s AND %s ORDER BY ts"
-                    .formatted(table, firstKey, firstKey + count - 1));
+                    .formatted(table, firstRow * keyStep, (firstRow + count - 1) * keyStep));
             while (rows.next()) {
                 values.add(rows.getDouble(1));
             }
@@ -95,16 +105,16 @@ public record SearchClient(Connection connection, String table) {
         return values;
     }
 
-    /** In one transaction, deletes {@code deletedCount} keys from {@code firstKey} and inserts {@code values} there. */
-    public void replaceValues(long firstKey, int deletedCount, List<Double> values) throws SQLException {
+    /** In one transaction, deletes {@code deletedCount} rows from {@code firstRow} and inserts {@code values} there. */
+    public void replaceValues(long firstRow, int deletedCount, List<Double> values) throws SQLException {
         StringBuilder sql = new StringBuilder("BEGIN;");
         if (deletedCount > 0) {
             sql.append("DELETE FROM %s WHERE ts BETWEEN %s AND %s;"
-                    .formatted(table, firstKey, firstKey + deletedCount - 1));
+                    .formatted(table, firstRow * keyStep, (firstRow + deletedCount - 1) * keyStep));
         }
         if (!values.isEmpty()) {
             sql.append(IntStream.range(0, values.size())
-                    .mapToObj(index -> "(%s, %s)".formatted(firstKey + index, values.get(index)))
+                    .mapToObj(index -> "(%s, %s)".formatted((firstRow + index) * keyStep, values.get(index)))
                     .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ";")));
         }
         execute(sql + "COMMIT");
@@ -121,7 +131,7 @@ public record SearchClient(Connection connection, String table) {
      * series, spaced so that {@link KeyRangeSet#coverKeys} logs the range between the first two as changed.
      */
     public void invalidateLayout(long rowCount) throws SQLException {
-        long bucketWidth = 2 * Long.highestOneBit(rowCount);
+        long bucketWidth = 2 * Long.highestOneBit(rowCount * keyStep);
         execute("INSERT INTO %s VALUES (-1, 0), (%s, 0), (%s, 0)".formatted(table, bucketWidth, 128 * bucketWidth));
         execute("DELETE FROM %s WHERE ts < 0 OR ts >= %s".formatted(table, bucketWidth));
     }

@@ -10,6 +10,8 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.series.CanonicalTiles;
+import io.arimadb.model.series.LocalSeries;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +19,9 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,9 +42,15 @@ public final class SequentialBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<ModelRow> references = fitModels(series.createSpec(0), series.orders, fitsOrdersInParallel);
+        List<ModelRow> models = modelsFile == null
+                ? List.of()
+                : List.of(new Gson().fromJson(Files.readString(modelsFile), ModelRow[].class));
+        String orders = series.orders == null && modelsFile != null
+                ? ModelRow.listOrders(models)
+                : series.drawOrders(new SplittableRandom(series.seed));
+        List<ModelRow> references = fitModels(series.createSpec(0), orders, fitsOrdersInParallel);
         if (modelsFile != null) {
-            compareModels(references, List.of(new Gson().fromJson(Files.readString(modelsFile), ModelRow[].class)));
+            compareModels(references, models);
         }
         return 0;
     }
@@ -49,9 +59,13 @@ public final class SequentialBenchmark implements Callable<Integer> {
         try (Arena arena = Arena.ofShared()) {
             MemorySegment values = generateValues(spec, arena);
             Stopwatch stopwatch = Stopwatch.createStarted();
+            LongUnaryOperator keys = row -> row * spec.getKeyStep();
+            LocalSeries tiles = LocalSeries.ofTiles(
+                    values, CanonicalTiles.of(keys, spec.rowCount()).countRows(keys, spec.rowCount()));
+            Estimator estimator = new Estimator(FitOptions.DEFAULT);
             List<ModelRow> references = StreamSupport.stream(
                             OrderList.parse(orders).spliterator(), isParallel)
-                    .map(order -> ModelRow.fromModel(Estimator.fitSequential(values, order, FitOptions.DEFAULT)))
+                    .map(order -> ModelRow.fromModel(estimator.fitOrderSequentially(values, tiles, order)))
                     .toList();
             System.out.printf("sequential fit: %.3f s%n", stopwatch.elapsed().toNanos() / 1e9);
             return references;
@@ -75,7 +89,7 @@ public final class SequentialBenchmark implements Callable<Integer> {
     private static MemorySegment generateValues(SeriesSpec spec, Arena arena) {
         MemorySegment values = arena.allocate(ValueLayout.JAVA_DOUBLE, spec.rowCount());
         SeriesGenerator generator = new SeriesGenerator(spec);
-        double[] buffer = new double[1 << 12];
+        double[] buffer = new double[1 << 18];
         for (long row = 0; row < spec.rowCount(); row += buffer.length) {
             int count = (int) Math.min(buffer.length, spec.rowCount() - row);
             generator.generateValues(buffer, count);

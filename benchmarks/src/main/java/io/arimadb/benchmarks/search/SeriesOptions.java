@@ -1,6 +1,8 @@
 package io.arimadb.benchmarks.search;
 
 import io.arimadb.model.generator.SeriesSpec;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Selects a benchmark's series and orders. */
@@ -9,13 +11,20 @@ final class SeriesOptions {
     double rowCount = 1e8;
 
     @Option(names = "--shape", description = "One of ${COMPLETION-CANDIDATES}.")
-    SeriesShape shape = SeriesShape.ARIMA;
+    SeriesShape shape = SeriesShape.FEEDERS;
 
     @Option(names = "--seed", description = "Seed of the first run's series.")
     long seed = 1;
 
-    @Option(names = "--orders", description = "The orders of a search.")
-    String orders = SearchClient.TWELVE_ORDERS;
+    @Option(
+            names = "--orders",
+            description = "The orders of every search. Default: twelve at random from " + RandomOrders.CANDIDATES + ".")
+    @Nullable
+    String orders;
+
+    String drawOrders(RandomGenerator random) {
+        return orders == null ? RandomOrders.drawList(random) : orders;
+    }
 
     SeriesSpec createSpec(int runIndex) {
         return shape.createSpec((long) rowCount, seed + runIndex);

@@ -4,7 +4,9 @@ import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.RowBatch;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /** The kinds of rows that the storage benchmarks use. */
 public enum SeriesShape {
@@ -18,7 +20,15 @@ public enum SeriesShape {
     SeriesSpec createSpec(long rowCount) {
         boolean isLoad = this == LOAD;
         return new SeriesSpec(
-                rowCount, List.of(0.5, -0.3), isLoad ? 0 : 1, List.of(0.4, 0.2), 0, isLoad ? 30 : 1, 1, true, isLoad);
+                rowCount,
+                List.of(0.5, -0.3),
+                isLoad ? 0 : 1,
+                List.of(0.4, 0.2),
+                0,
+                isLoad ? 30 : 1,
+                1,
+                true,
+                isLoad ? SeriesSpec.Shape.LOAD : SeriesSpec.Shape.ARIMA);
     }
 
     /** Returns {@link #BLOCK_ROW_COUNT} rows of one block of a shuffled series of about {@code blockCount} blocks. */
@@ -29,9 +39,11 @@ public enum SeriesShape {
         double[] values = new double[4096];
         int[] blockIndexes = new int[values.length];
         RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION));
+        LongToIntFunction blockAssignment = spec.createBlockAssignment();
         for (long firstRow = 0; rows.getRowCount() < BLOCK_ROW_COUNT; firstRow += values.length) {
             generator.generateValues(values, values.length);
-            spec.assignBlocks(firstRow, blockIndexes, values.length);
+            long start = firstRow;
+            Arrays.setAll(blockIndexes, index -> blockAssignment.applyAsInt(start + index));
             for (int index = 0; index < values.length && rows.getRowCount() < BLOCK_ROW_COUNT; index++) {
                 if (blockIndexes[index] == 0) {
                     rows.appendLong(0, (firstRow + index) * keyStep);

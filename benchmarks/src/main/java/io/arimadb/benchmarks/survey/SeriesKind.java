@@ -26,13 +26,21 @@ enum SeriesKind implements SeriesSource {
     private final SeriesSpec template;
 
     SeriesKind(List<Double> ar, int d, List<Double> ma, double mean) {
-        template = new SeriesSpec(1, ar, d, ma, mean, 1, 0, false, false);
+        template = new SeriesSpec(1, ar, d, ma, mean, 1, 0, false, SeriesSpec.Shape.ARIMA);
     }
 
     @Override
     public double[] createValues(int rowCount, long seed) {
         SeriesSpec spec = new SeriesSpec(
-                rowCount, template.ar(), template.d(), template.ma(), template.mean(), 1, seed, false, this == LOAD);
+                rowCount,
+                template.ar(),
+                template.d(),
+                template.ma(),
+                template.mean(),
+                1,
+                seed,
+                false,
+                this == LOAD ? SeriesSpec.Shape.LOAD : SeriesSpec.Shape.ARIMA);
         double[] values = new double[rowCount];
         new SeriesGenerator(spec).generateValues(values, rowCount);
         if (this == ZERO_START) {

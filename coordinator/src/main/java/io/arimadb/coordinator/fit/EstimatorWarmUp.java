@@ -33,7 +33,8 @@ public final class EstimatorWarmUp {
 
     private static void runSearches() {
         double[] values = new double[ROW_COUNT];
-        new SeriesGenerator(new SeriesSpec(ROW_COUNT, List.of(0.6), 1, List.of(0.3), 0, 1, 0, false, false))
+        new SeriesGenerator(new SeriesSpec(
+                        ROW_COUNT, List.of(0.6), 1, List.of(0.3), 0, 1, 0, false, SeriesSpec.Shape.ARIMA))
                 .generateValues(values, ROW_COUNT);
         LocalSeries series = LocalSeries.of(values, 4);
         for (int i = 0; i < SEARCH_COUNT; i++) {

@@ -3,6 +3,7 @@ package io.arimadb.model.generator;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.generator.SeriesSpec.Shape;
 import java.util.Arrays;
 
 /**
@@ -40,27 +41,34 @@ public final class SeriesGenerator {
 
     /** Writes the values of the next {@code count} rows to the start of {@code values}. */
     public void generateValues(double[] values, int count) {
-        generateNoise(nextRow, values, count);
+        generateNoise(nextRow, values, 0, count);
         filterNoise(values, count);
     }
 
-    /** The first half of {@link #generateValues}. It is stateless, so threads can run it for any rows in parallel. */
-    public void generateNoise(long firstRow, double[] noise, int count) {
+    /**
+     * The first half of {@link #generateValues}, which writes to {@code noise} from {@code offset}. It is stateless, so
+     * threads can run it for any rows in parallel. For feeders it gives the final values.
+     */
+    public void generateNoise(long firstRow, double[] noise, int offset, int count) {
+        if (spec.shape() == Shape.FEEDERS) {
+            new Feeders(spec).generateValues(firstRow, noise, offset, count);
+            return;
+        }
         double noiseScale = spec.noiseScale();
         for (int index = 0; index < count; index++) {
-            noise[index] = noiseScale * Ziggurat.toGaussian(noiseBits.getLong(firstRow + index));
+            noise[offset + index] = noiseScale * Ziggurat.toGaussian(noiseBits.getLong(firstRow + index));
         }
     }
 
     /** The second half of {@link #generateValues}: replaces the noise of the next {@code count} rows by their values. */
     public void filterNoise(double[] values, int count) {
-        for (int offset = 0; offset < count; offset += TILE_SIZE) {
+        for (int offset = 0; offset < count && spec.shape() != Shape.FEEDERS; offset += TILE_SIZE) {
             int tileCount = Math.min(TILE_SIZE, count - offset);
             applyMovingAverage(values, offset, tileCount);
             applyAutoregression(values, offset, tileCount);
             integrate(values, offset, tileCount);
         }
-        if (spec.loadShaped()) {
+        if (spec.shape() == Shape.LOAD) {
             loadShape.apply(nextRow, values, count);
         }
         nextRow += count;

@@ -3,14 +3,14 @@ package io.arimadb.model.generator;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /**
- * The arguments that determine a synthetic series. Row {@code i}, counted from 0, has the key {@code i}.
+ * The arguments that determine a synthetic series. Rows are counted from 0.
  *
  * @param mean the mean of the series after differencing it {@code d} times
  * @param noiseScale the standard deviation of the Gaussian innovations
- * @param shuffle whether a hash assigns each row to a block; otherwise each block has consecutive rows
- * @param loadShaped whether to add daily and weekly cycles and level shifts, and round the values to 3 decimals
+ * @param shuffle whether a hash assigns each row to a block, or for feeders each run of rows; otherwise each block has consecutive rows
  */
 public record SeriesSpec(
         long rowCount,
@@ -21,13 +21,28 @@ public record SeriesSpec(
         double noiseScale,
         long seed,
         boolean shuffle,
-        boolean loadShaped) {
+        Shape shape) {
     public static final long MAX_ROW_COUNT = 100_000_000_000L;
 
     private static final int MAX_COEFFICIENT_COUNT = 64;
     private static final int MAX_DIFFERENCE_COUNT = 3;
     /** 16 standard deviations of a shuffled block's row count below the limit of 2^20 rows in a block. */
     private static final int MEAN_BLOCK_ROW_COUNT = (1 << 20) - (16 << 10);
+
+    /** Shuffled feeders are stored in runs of this many rows, about 32 to a block. */
+    public static final int RUN_ROW_COUNT = 1 << 15;
+
+    private static final long SECONDS_PER_HALF_HOUR = 1800;
+
+    /** What the values resemble. */
+    public enum Shape {
+        /** The ARIMA process itself. */
+        ARIMA,
+        /** That process with daily and weekly cycles and level shifts, rounded to 3 decimals. */
+        LOAD,
+        /** {@link Feeders}, which take no process. */
+        FEEDERS
+    }
 
     public SeriesSpec {
         ar = List.copyOf(ar);
@@ -39,6 +54,16 @@ public record SeriesSpec(
                 Double.isFinite(noiseScale) && noiseScale >= 0, "noise_scale", "finite and not negative", noiseScale);
         checkCoefficients("ar", ar);
         checkCoefficients("ma", ma);
+        checkParameter(
+                shape != Shape.FEEDERS || (ar.isEmpty() && d == 0 && ma.isEmpty() && mean == 0),
+                "ar, d, ma and mean",
+                "omitted with shape 'feeders'",
+                List.of(ar, d, ma, mean));
+    }
+
+    /** Returns the distance between the keys of consecutive rows. The first key is 0. */
+    public long getKeyStep() {
+        return shape == Shape.FEEDERS ? SECONDS_PER_HALF_HOUR : 1;
     }
 
     /** Returns the number of storage blocks that hold the series. */
@@ -46,15 +71,19 @@ public record SeriesSpec(
         return (int) Math.ceilDiv(rowCount, MEAN_BLOCK_ROW_COUNT);
     }
 
-    /** Writes the block index of each of {@code count} rows from {@code firstRow} to {@code blockIndexes}. */
-    public void assignBlocks(long firstRow, int[] blockIndexes, int count) {
+    /** Returns the function from a row to the index of its block. */
+    public LongToIntFunction createBlockAssignment() {
         long blockCount = getBlockCount();
         RandomSequence hashes = new RandomSequence(seed, RandomSequence.SHUFFLE_STREAM);
-        for (int index = 0; index < count; index++) {
-            long row = firstRow + index;
-            blockIndexes[index] =
-                    (int) (shuffle ? ((hashes.getLong(row) >>> 32) * blockCount) >>> 32 : row / MEAN_BLOCK_ROW_COUNT);
+        if (!shuffle) {
+            return row -> (int) (row / MEAN_BLOCK_ROW_COUNT);
         }
+        if (shape == Shape.FEEDERS) {
+            // Each round of runs gives one run to every block.
+            return row -> (int)
+                    ((row / RUN_ROW_COUNT + (hashes.getLong(row / RUN_ROW_COUNT / blockCount) >>> 2)) % blockCount);
+        }
+        return row -> (int) (((hashes.getLong(row) >>> 32) * blockCount) >>> 32);
     }
 
     /** Returns a row index from which no row belongs to the block at {@code blockIndex}. */

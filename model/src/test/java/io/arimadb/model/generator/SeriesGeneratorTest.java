@@ -15,14 +15,16 @@ import org.junit.jupiter.api.Test;
 class SeriesGeneratorTest {
     private static final List<Double> AR = List.of(0.5, -0.3, 0.1);
     private static final List<Double> MA = List.of(0.4, 0.2);
-    private static final SeriesSpec PLAIN = new SeriesSpec(20_000, AR, 1, MA, 0.25, 2, 7, false, false);
-    private static final SeriesSpec LOAD_SHAPED = new SeriesSpec(20_000, AR, 0, MA, 0, 30, 7, false, true);
+    private static final SeriesSpec PLAIN =
+            new SeriesSpec(20_000, AR, 1, MA, 0.25, 2, 7, false, SeriesSpec.Shape.ARIMA);
+    private static final SeriesSpec LOAD_SHAPED =
+            new SeriesSpec(20_000, AR, 0, MA, 0, 30, 7, false, SeriesSpec.Shape.LOAD);
 
     @Test
     void valuesFollowTheRecurrence() {
         double[] values = generateSeries(PLAIN);
         double[] noise = new double[values.length];
-        new SeriesGenerator(PLAIN).generateNoise(0, noise, noise.length);
+        new SeriesGenerator(PLAIN).generateNoise(0, noise, 0, noise.length);
         double[] centered = new double[values.length];
         for (int t = 1; t < values.length; t++) {
             centered[t] = values[t] - values[t - 1] - 0.25;
@@ -64,7 +66,8 @@ class SeriesGeneratorTest {
     @Test
     void noiseIsGaussianAndUncorrelated() {
         int rowCount = 2_000_000;
-        double[] noise = generateSeries(new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, 1, false, false));
+        double[] noise = generateSeries(
+                new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, 1, false, SeriesSpec.Shape.ARIMA));
         for (double bound : new double[] {-4.1, -3, -2, -1, -0.1, 0, 0.1, 0.5, 1.5, 2.5, 3.5, 4.1}) {
             double probability = new NormalDistribution().cumulativeProbability(bound);
             double standardDeviation = Math.sqrt(rowCount * probability * (1 - probability));
@@ -89,9 +92,10 @@ class SeriesGeneratorTest {
 
     @Test
     void shuffleSpreadsConsecutiveRowsOverAllBlocks() {
-        SeriesSpec spec = new SeriesSpec(10_000_000_000L, AR, 1, MA, 0, 1, 1, true, false);
+        SeriesSpec spec = new SeriesSpec(10_000_000_000L, AR, 1, MA, 0, 1, 1, true, SeriesSpec.Shape.ARIMA);
         int[] blockIndexes = new int[100 * spec.getBlockCount()];
-        spec.assignBlocks(9_000_000_000L, blockIndexes, blockIndexes.length);
+        var blockAssignment = spec.createBlockAssignment();
+        Arrays.setAll(blockIndexes, index -> blockAssignment.applyAsInt(9_000_000_000L + index));
         int[] rowCounts = new int[spec.getBlockCount()];
         Arrays.stream(blockIndexes).forEach(blockIndex -> rowCounts[blockIndex]++);
 
@@ -100,13 +104,14 @@ class SeriesGeneratorTest {
 
     @Test
     void rejectsInvalidArguments() {
-        assertThatThrownBy(() -> new SeriesSpec(0, AR, 1, MA, 0, 1, 1, false, false))
+        assertThatThrownBy(() -> new SeriesSpec(0, AR, 1, MA, 0, 1, 1, false, SeriesSpec.Shape.ARIMA))
                 .hasMessageContainingAll("row_count", "got 0");
-        assertThatThrownBy(() -> new SeriesSpec(9, AR, 4, MA, 0, 1, 1, false, false))
+        assertThatThrownBy(() -> new SeriesSpec(9, AR, 4, MA, 0, 1, 1, false, SeriesSpec.Shape.ARIMA))
                 .hasMessage("d must be from 0 to 3, got 4");
-        assertThatThrownBy(() -> new SeriesSpec(9, AR, 1, List.of(Double.NaN), 0, 1, 1, false, false))
+        assertThatThrownBy(() -> new SeriesSpec(9, AR, 1, List.of(Double.NaN), 0, 1, 1, false, SeriesSpec.Shape.ARIMA))
                 .hasMessage("ma must be finite, got [NaN]");
-        assertThatThrownBy(() -> generateSeries(new SeriesSpec(9000, List.of(1.5), 0, MA, 0, 1, 1, false, false)))
+        assertThatThrownBy(() -> generateSeries(
+                        new SeriesSpec(9000, List.of(1.5), 0, MA, 0, 1, 1, false, SeriesSpec.Shape.ARIMA)))
                 .hasMessageContaining("ar = [1.5] is stationary");
     }
 

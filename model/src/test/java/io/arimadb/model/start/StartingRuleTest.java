@@ -34,8 +34,16 @@ class StartingRuleTest {
     void chunkedFitEndsInTheSequentialMinimum(
             int rowCount, double ar, int d, double mean, long seed, String order, int chunkCount) {
         double[] values = new double[rowCount];
-        SeriesSpec spec =
-                new SeriesSpec(rowCount, ar == 0 ? List.of() : List.of(ar), d, List.of(), mean, 1, seed, false, false);
+        SeriesSpec spec = new SeriesSpec(
+                rowCount,
+                ar == 0 ? List.of() : List.of(ar),
+                d,
+                List.of(),
+                mean,
+                1,
+                seed,
+                false,
+                SeriesSpec.Shape.ARIMA);
         new SeriesGenerator(spec).generateValues(values, rowCount);
 
         FittedModel chunked = Estimator.fit(

@@ -45,7 +45,7 @@ public final class BlockMessages {
                 message.getNoiseScale(),
                 message.getSeed(),
                 message.getShuffle(),
-                message.getLoadShaped());
+                SeriesSpec.Shape.valueOf(message.getShape().name()));
     }
 
     public static VisibleBlock toVisibleBlock(BlockId id, KeyRangeSet deletedKeys) {

@@ -4,6 +4,7 @@ import static io.arimadb.sql.query.relation.Parameter.createOptional;
 import static io.arimadb.sql.query.relation.Parameter.createRequired;
 
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.generator.SeriesSpec.Shape;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.SqlFunction;
@@ -28,11 +29,6 @@ final class GenerateFunction {
             CreatedTable.ROW_TYPE,
             GenerateFunction::generateTable);
 
-    private enum Shape {
-        ARIMA,
-        LOAD
-    }
-
     private GenerateFunction() {}
 
     private static List<CreatedTable> generateTable(FunctionCall call) {
@@ -46,7 +42,7 @@ final class GenerateFunction {
                 call.findArgument("noise_scale", Double.class).orElse(1.0),
                 call.findArgument("seed", Long.class).orElse(1L),
                 call.findArgument("shuffle", Boolean.class).orElse(false),
-                call.findEnum("shape", Shape.class).orElse(Shape.ARIMA) == Shape.LOAD);
+                call.findEnum("shape", Shape.class).orElse(Shape.ARIMA));
         ProgressNotices notices = new ProgressNotices(call.scope().getContext());
         call.scope()
                 .getWritableTransaction()
@@ -68,7 +64,7 @@ final class GenerateFunction {
                 .setNoiseScale(series.noiseScale())
                 .setSeed(series.seed())
                 .setShuffle(series.shuffle())
-                .setLoadShaped(series.loadShaped())
+                .setShape(SeriesSpecMessage.Shape.valueOf(series.shape().name()))
                 .build();
     }
 }

@@ -55,7 +55,8 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
 
     static Readings generateReadings(int rowCount) {
         double[] values = new double[rowCount];
-        new SeriesGenerator(new SeriesSpec(rowCount, List.of(0.5, -0.3), 1, List.of(0.4, 0.2), 0, 1, 7, false, false))
+        new SeriesGenerator(new SeriesSpec(
+                        rowCount, List.of(0.5, -0.3), 1, List.of(0.4, 0.2), 0, 1, 7, false, SeriesSpec.Shape.ARIMA))
                 .generateValues(values, rowCount);
         return new Readings(LongStream.range(0, rowCount).toArray(), values, rowCount);
     }

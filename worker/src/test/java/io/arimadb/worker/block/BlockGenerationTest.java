@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -51,7 +52,8 @@ class BlockGenerationTest {
                 .setSeed(3)
                 .setShuffle(shuffle);
         double[] expectedValues = new double[ROW_COUNT];
-        new SeriesGenerator(new SeriesSpec(ROW_COUNT, List.of(0.5), 1, List.of(0.4), 0, 1, 3, false, false))
+        new SeriesGenerator(new SeriesSpec(
+                        ROW_COUNT, List.of(0.5), 1, List.of(0.4), 0, 1, 3, false, SeriesSpec.Shape.ARIMA))
                 .generateValues(expectedValues, ROW_COUNT);
 
         List<WrittenBlock> written = new ArrayList<>();
@@ -74,6 +76,31 @@ class BlockGenerationTest {
         KeyRange mostKeys = new KeyRange(100, ROW_COUNT - 100);
         assertThat(store.listBlocks())
                 .allMatch(id -> store.open(id).getKeyRange().encloses(mostKeys) == shuffle);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blocksOfFeedersAreGeneratedIndependently(boolean shuffle) {
+        var series = SeriesSpecMessage.newBuilder()
+                .setRowCount(ROW_COUNT)
+                .setNoiseScale(1)
+                .setShuffle(shuffle)
+                .setShape(SeriesSpecMessage.Shape.FEEDERS);
+        double[] expectedValues = new double[ROW_COUNT];
+        new SeriesGenerator(BlockMessages.toSeriesSpec(series.build())).generateValues(expectedValues, ROW_COUNT);
+
+        for (int blockIndex : List.of(2, 0, 1)) {
+            servers.createStub(0)
+                    .generateBlocks(createRequest(series, blockIndex))
+                    .forEachRemaining(_ -> {});
+        }
+
+        KeyValueBuffer pairs = new KeyValueBuffer();
+        store.listBlocks().forEach(id -> pairs.appendAll(TestBlocks.readPairs(store.open(id))));
+        new KeyValueSorter().sort(pairs);
+        assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size()))
+                .isEqualTo(LongStream.range(0, ROW_COUNT).map(row -> 1800 * row).toArray());
+        assertThat(Arrays.copyOf(pairs.getValues(), pairs.size())).isEqualTo(expectedValues);
     }
 
     @Test

@@ -1,8 +1,11 @@
 package io.arimadb.worker.block.generator;
 
+import static io.arimadb.model.generator.SeriesSpec.RUN_ROW_COUNT;
+
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import java.util.Arrays;
+import java.util.function.LongToIntFunction;
 
 /**
  * Reusable buffers for consecutive rows of a generated series. A <i>slot</i> is the position of a block in the list of
@@ -14,6 +17,7 @@ final class SeriesWindow {
 
     private final SeriesSpec spec;
     private final SeriesGenerator generator;
+    private final LongToIntFunction blockAssignment;
     private final int[] slotsByBlockIndex;
     private final double[] values;
     private final int[] blockIndexes;
@@ -29,6 +33,7 @@ final class SeriesWindow {
     SeriesWindow(SeriesSpec spec, SeriesGenerator generator, int[] slotsByBlockIndex, int slotCount) {
         this.spec = spec;
         this.generator = generator;
+        blockAssignment = spec.createBlockAssignment();
         this.slotsByBlockIndex = slotsByBlockIndex;
         int capacity = (int) Math.min(MAX_ROW_COUNT, spec.rowCount());
         values = new double[capacity];
@@ -42,15 +47,35 @@ final class SeriesWindow {
     void prepareRows(long newFirstRow, int newRowCount) {
         firstRow = newFirstRow;
         rowCount = newRowCount;
-        generator.generateNoise(firstRow, values, rowCount);
-        spec.assignBlocks(firstRow, blockIndexes, rowCount);
         int selectedCount = 0;
-        for (int offset = 0; offset < rowCount; offset++) {
+        for (int start = 0; start < rowCount; ) {
+            int end = (int) Math.min(rowCount, start + RUN_ROW_COUNT - (firstRow + start) % RUN_ROW_COUNT);
+            if (isNeeded(firstRow + start, firstRow + end - 1)) {
+                generator.generateNoise(firstRow + start, values, start, end - start);
+                selectedCount = selectRows(start, end, selectedCount);
+            }
+            start = end;
+        }
+        groupBySlot(selectedCount);
+    }
+
+    /** No row depends on a run of feeders, whose rows are in at most two blocks. */
+    private boolean isNeeded(long firstRunRow, long lastRunRow) {
+        return spec.shape() != SeriesSpec.Shape.FEEDERS
+                || slotsByBlockIndex[blockAssignment.applyAsInt(firstRunRow)] != NO_SLOT
+                || slotsByBlockIndex[blockAssignment.applyAsInt(lastRunRow)] != NO_SLOT;
+    }
+
+    /** Returns the new number of selected rows. */
+    private int selectRows(int start, int end, int earlierCount) {
+        int selectedCount = earlierCount;
+        for (int offset = start; offset < end; offset++) {
+            blockIndexes[offset] = blockAssignment.applyAsInt(firstRow + offset);
             // Branch-free, because the selection is unpredictable.
             selectedOffsets[selectedCount] = offset;
             selectedCount += ~getSlot(offset) >>> 31;
         }
-        groupBySlot(selectedCount);
+        return selectedCount;
     }
 
     /** Turns the noise into values. Windows do this in row order. */
@@ -61,7 +86,7 @@ final class SeriesWindow {
     void copyRows(int slot, GeneratedBlock block) {
         for (int index = slotStarts[slot]; index < slotStarts[slot + 1]; index++) {
             int offset = groupedOffsets[index];
-            block.appendRow(firstRow + offset, values[offset]);
+            block.appendRow((firstRow + offset) * spec.getKeyStep(), values[offset]);
         }
     }
 
