@@ -86,7 +86,8 @@ public final class RankCommand implements Callable<Integer> {
         List<Search> searches = Tasks.mapConcurrently(seeds, threadCount, seed -> {
             Arma process = PROCESSES.get(Math.floorMod(seed, PROCESSES.size()));
             double[] values = new double[rowCount];
-            new SeriesGenerator(new SeriesSpec(rowCount, process.ar(), 1, process.ma(), 0, 1, seed, false, false))
+            new SeriesGenerator(new SeriesSpec(
+                            rowCount, process.ar(), 1, process.ma(), 0, 1, seed, false, SeriesSpec.Shape.ARIMA))
                     .generateValues(values, rowCount);
             Order trueOrder = Order.of(process.ar().size(), 1, process.ma().size());
             return new Search(
