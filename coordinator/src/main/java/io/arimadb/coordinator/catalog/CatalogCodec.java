@@ -16,28 +16,19 @@ public final class CatalogCodec {
     private CatalogCodec() {}
 
     public static StoredCatalog encodeState(CatalogState state) {
-        StoredCatalog.Builder message = StoredCatalog.newBuilder()
+        StoredCatalog.Builder message = encodeUsersAndIds(state)
                 .setLogIndex(state.logIndex)
                 .setLineage(state.lineage.toMessage())
-                .setClusterId(state.getClusterId())
                 .setReplicationFactor(state.getReplicationFactor())
-                .setLastTransactionId(state.transactions.lastId())
-                .setLastTableId(state.lastTableId)
-                .setLastSearchId(state.searches.lastSearchId())
-                .setLastFitId(state.searches.lastFitId());
+                .setLastTransactionId(state.transactions.lastId());
         state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
-        for (User user : state.getUsers()) {
-            message.addUsersBuilder()
-                    .setName(user.name())
-                    .setVerifier(user.verifier())
-                    .setAdministrator(user.isAdministrator());
-        }
         state.getWorkers().forEach(worker -> message.addWorkers(CatalogMessages.toMessage(worker)));
         for (OpenTransaction transaction : state.getOpenTransactions()) {
             message.addTransactionsBuilder()
                     .setId(transaction.id())
                     .setCoordinatorId(transaction.coordinatorId())
                     .setPinnedSinceId(transaction.pinnedSinceId())
+                    .setStagedRestore(transaction.stagedRestore())
                     .addAllPinnedTableIds(transaction.pinnedTableIds());
         }
         TableCodec tableCodec = new TableCodec();
@@ -60,19 +51,43 @@ public final class CatalogCodec {
         state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());
         state.sessions = TreePMap.from(Maps.transformValues(message.getSessionsMap(), CatalogCodec::decodeSession));
         for (CatalogCommand.ChangeUser user : message.getUsersList()) {
-            state.users = state.users.putUser(new User(user.getName(), user.getVerifier(), user.getAdministrator()));
+            state.users = state.users.putUser(decodeUser(user));
         }
         for (StoredWorker worker : message.getWorkersList()) {
             state.workers = state.workers.putWorker(CatalogMessages.toWorker(worker));
         }
         for (StoredCatalog.Transaction open : message.getTransactionsList()) {
             state.transactions = state.transactions.putTransaction(new OpenTransaction(
-                    open.getId(), open.getCoordinatorId(), open.getPinnedTableIdsList(), open.getPinnedSinceId()));
+                    open.getId(),
+                    open.getCoordinatorId(),
+                    open.getPinnedTableIdsList(),
+                    open.getPinnedSinceId(),
+                    open.getStagedRestore()));
         }
         message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
         message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));
         addTables(state, message.getTablesList());
         return new CatalogState(state);
+    }
+
+    /** Encodes the part of the state that a backup's header has too. */
+    static StoredCatalog.Builder encodeUsersAndIds(CatalogState state) {
+        StoredCatalog.Builder message = StoredCatalog.newBuilder()
+                .setClusterId(state.getClusterId())
+                .setLastTableId(state.lastTableId)
+                .setLastSearchId(state.searches.lastSearchId())
+                .setLastFitId(state.searches.lastFitId());
+        for (User user : state.getUsers()) {
+            message.addUsersBuilder()
+                    .setName(user.name())
+                    .setVerifier(user.verifier())
+                    .setAdministrator(user.isAdministrator());
+        }
+        return message;
+    }
+
+    static User decodeUser(CatalogCommand.ChangeUser message) {
+        return new User(message.getName(), message.getVerifier(), message.getAdministrator());
     }
 
     private static StoredCatalog.Session encodeSession(Session session) {
@@ -115,7 +130,7 @@ public final class CatalogCodec {
                 : extended;
     }
 
-    private static StoredCatalog.Search encodeSearch(Search search) {
+    static StoredCatalog.Search encodeSearch(Search search) {
         return StoredCatalog.Search.newBuilder()
                 .setId(search.id())
                 .setFirstFitId(search.firstFitId())
@@ -126,7 +141,7 @@ public final class CatalogCodec {
                 .build();
     }
 
-    private static Search decodeSearch(StoredCatalog.Search message) {
+    static Search decodeSearch(StoredCatalog.Search message) {
         return new Search(
                 message.getId(),
                 message.getFirstFitId(),

@@ -45,7 +45,7 @@ public final class CatalogCommands {
         return CatalogCommand.newBuilder().setAlterUser(change).build();
     }
 
-    /** Refused for a user who owns a table, and for the last administrator. */
+    /** Refused for a user who owns a table, and for the last administrator. Revokes the user's privileges. */
     public static CatalogCommand dropUser(String actor, String name) {
         return CatalogCommand.newBuilder()
                 .setDropUser(buildUserChange(actor, name))

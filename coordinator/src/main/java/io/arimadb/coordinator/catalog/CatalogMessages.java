@@ -1,14 +1,19 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Lists;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.StoredGrant;
 import io.arimadb.rpc.proto.StoredSchema;
 import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
+import java.util.Collection;
 import java.util.List;
+import org.pcollections.PSortedSet;
+import org.pcollections.TreePSet;
 
 /** Converts between catalog values and their stored messages. */
 final class CatalogMessages {
@@ -34,6 +39,20 @@ final class CatalogMessages {
                 .setState(worker.state().name())
                 .setVersion(worker.version())
                 .build();
+    }
+
+    static List<StoredGrant> toMessages(Collection<Grant> grants) {
+        return grants.stream()
+                .map(grant -> StoredGrant.newBuilder()
+                        .setGrantee(grant.grantee())
+                        .setPrivilege(grant.privilege().name())
+                        .build())
+                .toList();
+    }
+
+    static PSortedSet<Grant> toGrants(List<StoredGrant> messages) {
+        return TreePSet.from(Lists.transform(
+                messages, message -> new Grant(message.getGrantee(), Privilege.valueOf(message.getPrivilege()))));
     }
 
     static BlockEntry toBlockEntry(WrittenBlock message, CommitOrder commitOrder) {

@@ -66,9 +66,14 @@ public final class CatalogState {
         return Optional.ofNullable(users.usersByName().get(name));
     }
 
-    /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} may change {@code table}. A commit checks again. */
+    /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} may drop {@code table}. A commit checks again. */
     public void checkOwner(String actor, TableSnapshot table) {
         users.checkOwner(actor, table.owner(), "table \"" + table.name() + "\"");
+    }
+
+    /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} has {@code privilege}. A commit checks again. */
+    public void checkPrivilege(String actor, TableSnapshot table, Privilege privilege) {
+        users.checkPrivilege(actor, table, privilege);
     }
 
     /** Returns all workers in id order, including removed ones. */

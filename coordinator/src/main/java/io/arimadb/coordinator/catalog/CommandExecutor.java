@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.protobuf.ByteString;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
@@ -7,6 +8,7 @@ import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.storage.BlockId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,7 +39,7 @@ final class CommandExecutor {
             case START_SESSION -> next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
             case CREATE_USER -> next.users = next.users.createUser(command.getCreateUser());
             case ALTER_USER -> next.users = next.users.alterUser(command.getAlterUser());
-            case DROP_USER -> next.users = next.users.dropUser(command.getDropUser(), previous.getTables());
+            case DROP_USER -> dropUser(command.getDropUser());
             case REGISTER_WORKER -> registerWorker(command.getRegisterWorker());
             case SET_WORKER_STATE -> setWorkerState(command.getSetWorkerState());
             case DECOMMISSION_WORKER -> decommissionWorker(command.getDecommissionWorker());
@@ -50,6 +52,8 @@ final class CommandExecutor {
                 new TableEditor(previous, next).commitTransaction(command.getCommitTransaction());
             case ABORT_TRANSACTION ->
                 next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
+            case STAGE_RESTORE -> next.transactions = next.transactions.stageRestore(command.getStageRestore());
+            case COMMIT_RESTORE -> CatalogRestore.commitRestore(previous, next, command.getCommitRestore());
             case CHANGE_REPLICAS -> changeReplicas(command.getChangeReplicas());
             case REPLACE_BLOCKS -> new TableEditor(previous, next).replaceBlocks(command.getReplaceBlocks());
             case RELEASE_BLOCKS -> releaseBlocks(command.getReleaseBlocks());
@@ -67,6 +71,16 @@ final class CommandExecutor {
             next.users =
                     next.users.putUser(new User(User.FIRST_ADMINISTRATOR, command.getAdministratorVerifier(), true));
         }
+    }
+
+    private void dropUser(CatalogCommand.ChangeUser change) {
+        next.users = next.users.dropUser(change, previous.getTables());
+        List<Grant> grants = Arrays.stream(Privilege.values())
+                .map(privilege -> new Grant(change.getName(), privilege))
+                .toList();
+        previous.getTables().stream()
+                .filter(table -> grants.stream().anyMatch(table.grants()::contains))
+                .forEach(table -> next.putTable(table.withGrants(table.grants().minusAll(grants))));
     }
 
     private void registerWorker(StoredWorker worker) {
@@ -113,7 +127,8 @@ final class CommandExecutor {
                 result,
                 record.getCoordinatorId(),
                 List.copyOf(command.getPinnedTableIdsList()),
-                command.hasPinnedSinceId() ? command.getPinnedSinceId() : result));
+                command.hasPinnedSinceId() ? command.getPinnedSinceId() : result,
+                ByteString.EMPTY));
     }
 
     private void changeReplicas(CatalogCommand.ChangeReplicas command) {

@@ -1,10 +1,13 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
  * A transaction that may still commit its blocks. It belongs to the current boot of {@code coordinatorId}.
  *
  * @param pinnedSinceId the pins cover the blocks retired after the transaction with this id began
+ * @param stagedRestore the fragments of a {@code StagedRestore} that have been logged so far
  */
-public record OpenTransaction(long id, int coordinatorId, List<Long> pinnedTableIds, long pinnedSinceId) {}
+public record OpenTransaction(
+        long id, int coordinatorId, List<Long> pinnedTableIds, long pinnedSinceId, ByteString stagedRestore) {}

@@ -25,12 +25,7 @@ final class TableCodec {
         Set<BlockId> knownIds =
                 predecessor == null ? Set.of() : predecessor.blocksById().keySet();
         long knownVersion = predecessor == null ? 0 : predecessor.version();
-        StoredTable.Builder message = StoredTable.newBuilder()
-                .setId(table.id())
-                .setName(table.name())
-                .setOwner(table.owner())
-                .setSchema(CatalogMessages.toMessage(table.schema()))
-                .setVersion(table.version())
+        StoredTable.Builder message = encodeDefinition(table)
                 .setChangeLogBaseVersion(table.changeLog().baseVersion());
         table.getBlocks().stream()
                 .filter(block -> !knownIds.contains(block.id()))
@@ -46,6 +41,17 @@ final class TableCodec {
             }
         }
         return message;
+    }
+
+    /** Encodes everything but the manifest and the change log. */
+    static StoredTable.Builder encodeDefinition(TableSnapshot table) {
+        return StoredTable.newBuilder()
+                .setId(table.id())
+                .setName(table.name())
+                .setOwner(table.owner())
+                .setSchema(CatalogMessages.toMessage(table.schema()))
+                .setVersion(table.version())
+                .addAllGrants(CatalogMessages.toMessages(table.grants()));
     }
 
     TableSnapshot decodeTable(StoredTable message) {
@@ -71,7 +77,8 @@ final class TableCodec {
                 message.getVersion(),
                 blocks,
                 List.copyOf(tombstones),
-                changeLog);
+                changeLog,
+                CatalogMessages.toGrants(message.getGrantsList()));
         predecessorsByTableId.put(table.id(), table);
         return table;
     }

@@ -77,7 +77,12 @@ final class TableEditor {
 
     private void changeTable(String actor, TableStatement statement, int statementIndex) {
         TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
-        previous.checkOwner(actor, table);
+        switch (statement.getKindCase()) {
+            case APPEND -> previous.checkPrivilege(actor, table, Privilege.INSERT);
+            case DELETE -> previous.checkPrivilege(actor, table, Privilege.DELETE);
+            case TRUNCATE -> previous.checkPrivilege(actor, table, Privilege.TRUNCATE);
+            default -> previous.checkOwner(actor, table);
+        }
         long version = table.id() == TableSnapshot.UNCOMMITTED_ID
                 ? table.version()
                 : previous.getTable(table.name()).version() + 1;
@@ -91,9 +96,21 @@ final class TableEditor {
                 applyTombstones(table.name());
                 next.tables = next.tables.minus(table.name());
             }
+            case GRANT ->
+                next.putTable(table.withGrants(table.grants().plusAll(resolveGrants(table, statement.getGrant()))));
+            case REVOKE ->
+                next.putTable(table.withGrants(table.grants().minusAll(resolveGrants(table, statement.getRevoke()))));
             case CREATE, KIND_NOT_SET ->
                 throw new IllegalArgumentException("unexpected statement " + statement.getKindCase());
         }
+    }
+
+    /** Refuses an unknown grantee, and omits the owner, who always has every privilege. */
+    private List<Grant> resolveGrants(TableSnapshot table, TableStatement.Grants message) {
+        return CatalogMessages.toGrants(message.getGrantsList()).stream()
+                .filter(grant -> grant.grantee().equals(Grant.PUBLIC)
+                        || !previous.users.getUser(grant.grantee()).name().equals(table.owner()))
+                .toList();
     }
 
     private void appendBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {

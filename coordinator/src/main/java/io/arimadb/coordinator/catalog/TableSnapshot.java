@@ -9,7 +9,9 @@ import io.arimadb.storage.TableSchema;
 import java.util.Collection;
 import java.util.List;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * An immutable view of a table. Snapshots with equal {@code id} and {@code version} have the same rows, though
@@ -18,6 +20,7 @@ import org.pcollections.TreePMap;
  * @param id never reused; {@link #UNCOMMITTED_ID} in the preview of the transaction that creates the table
  * @param version the number of committed transactions that changed the table, including the one that created it
  * @param tombstones in commit order
+ * @param grants the privileges of users other than the owner; changing them leaves {@code version} as it is
  */
 public record TableSnapshot(
         long id,
@@ -27,11 +30,13 @@ public record TableSnapshot(
         long version,
         PSortedMap<BlockId, BlockEntry> blocksById,
         List<Tombstone> tombstones,
-        ChangeLog changeLog) {
+        ChangeLog changeLog,
+        PSortedSet<Grant> grants) {
     public static final long UNCOMMITTED_ID = 0;
 
     static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
-        return new TableSnapshot(id, name, owner, schema, 1, TreePMap.empty(), List.of(), ChangeLog.EMPTY);
+        return new TableSnapshot(
+                id, name, owner, schema, 1, TreePMap.empty(), List.of(), ChangeLog.EMPTY, TreePSet.empty());
     }
 
     /** Returns the manifest, ordered by block id. */
@@ -69,16 +74,28 @@ public record TableSnapshot(
     }
 
     TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, List<Tombstone> newTombstones) {
-        return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog);
+        return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants);
     }
 
     TableSnapshot withChange(long newVersion, List<KeyRange> ranges) {
         return new TableSnapshot(
-                id, name, owner, schema, newVersion, blocksById, tombstones, changeLog.addRanges(newVersion, ranges));
+                id,
+                name,
+                owner,
+                schema,
+                newVersion,
+                blocksById,
+                tombstones,
+                changeLog.addRanges(newVersion, ranges),
+                grants);
     }
 
     TableSnapshot withId(long newId) {
-        return new TableSnapshot(newId, name, owner, schema, version, blocksById, tombstones, changeLog);
+        return new TableSnapshot(newId, name, owner, schema, version, blocksById, tombstones, changeLog, grants);
+    }
+
+    TableSnapshot withGrants(PSortedSet<Grant> newGrants) {
+        return new TableSnapshot(id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -39,6 +40,14 @@ public final class TableStatements {
     /** Deletes the rows in {@code range} that earlier commits and earlier statements wrote. */
     public static TableStatement deleteRange(TableSnapshot table, KeyRange range) {
         return startStatement(table).setDelete(BlockMessages.toMessage(range)).build();
+    }
+
+    /** Only the table's owner and administrators may change its grants. A grant to the owner has no effect. */
+    public static TableStatement changeGrants(TableSnapshot table, Collection<Grant> grants, boolean isGranted) {
+        TableStatement.Grants.Builder message =
+                TableStatement.Grants.newBuilder().addAllGrants(CatalogMessages.toMessages(grants));
+        TableStatement.Builder statement = startStatement(table);
+        return (isGranted ? statement.setGrant(message) : statement.setRevoke(message)).build();
     }
 
     private static TableStatement.Builder startStatement(TableSnapshot table) {

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CatalogCommand;
 import java.util.List;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -14,13 +15,28 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
         return new TransactionRegistry(open.plus(transaction.id(), transaction), Math.max(lastId, transaction.id()));
     }
 
+    TransactionRegistry stageRestore(CatalogCommand.StageRestore command) {
+        OpenTransaction transaction = getOpenTransaction(command.getTransactionId());
+        return putTransaction(new OpenTransaction(
+                transaction.id(),
+                transaction.coordinatorId(),
+                transaction.pinnedTableIds(),
+                transaction.pinnedSinceId(),
+                transaction.stagedRestore().concat(command.getFragment())));
+    }
+
     TransactionRegistry commitTransaction(long id) {
-        if (!open.containsKey(id)) {
+        return closeTransaction(getOpenTransaction(id).id());
+    }
+
+    OpenTransaction getOpenTransaction(long id) {
+        OpenTransaction transaction = open.get(id);
+        if (transaction == null) {
             throw new ArimadbException(
                     ErrorCode.SERIALIZATION_FAILURE,
                     "cannot commit transaction %d, which is no longer open".formatted(id));
         }
-        return closeTransaction(id);
+        return transaction;
     }
 
     TransactionRegistry closeTransaction(long id) {

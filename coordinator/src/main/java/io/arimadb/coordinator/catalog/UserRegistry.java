@@ -67,6 +67,18 @@ record UserRegistry(PSortedMap<String, User> usersByName) {
         }
     }
 
+    void checkPrivilege(String actor, TableSnapshot table, Privilege privilege) {
+        if (!getUser(actor).isAdministrator()
+                && !actor.equals(table.owner())
+                && !table.grants().contains(new Grant(actor, privilege))
+                && !table.grants().contains(new Grant(Grant.PUBLIC, privilege))) {
+            throw new ArimadbException(
+                    ErrorCode.INSUFFICIENT_PRIVILEGE,
+                    "permission denied for table \"%s\": user \"%s\" lacks the %s privilege, which its owner \"%s\" or an administrator can GRANT"
+                            .formatted(table.name(), actor, privilege, table.owner()));
+        }
+    }
+
     @CanIgnoreReturnValue
     User getUser(String name) {
         User user = usersByName.get(name);

@@ -1,0 +1,51 @@
+package io.arimadb.coordinator.backup;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.BackupRecord;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * Writes the backup format: big-endian magic number and version, then for each {@link BackupRecord} its length, a
+ * checksum, its bytes and another checksum. A checksum is the CRC-32C of everything before it except the other
+ * checksums, so it also detects a missing, repeated or moved record. The last record is the trailer.
+ */
+final class BackupWriter {
+    /** "ADBK". */
+    static final int MAGIC = 0x4144424B;
+
+    /** Also covers the encodings of {@code RowBatchCodec} and {@code StoredFit}, which the records contain. */
+    static final int FORMAT_VERSION = 1;
+
+    /** The rows of a record come from one block, so they are well below this limit. */
+    static final int MAX_RECORD_BYTES = 256 << 20;
+
+    private final CRC32C checksum = new CRC32C();
+    private final DataOutputStream uncheckedOutput;
+    private final DataOutputStream output;
+
+    BackupWriter(OutputStream target) throws IOException {
+        uncheckedOutput = new DataOutputStream(target);
+        output = new DataOutputStream(new CheckedOutputStream(target, checksum));
+        output.writeInt(MAGIC);
+        output.writeInt(FORMAT_VERSION);
+    }
+
+    void writeRecord(BackupRecord.Builder builder) throws IOException {
+        BackupRecord record = builder.build();
+        if (record.getSerializedSize() > MAX_RECORD_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a backup record has %d bytes; the limit is %d"
+                            .formatted(record.getSerializedSize(), MAX_RECORD_BYTES));
+        }
+        output.writeInt(record.getSerializedSize());
+        uncheckedOutput.writeInt((int) checksum.getValue());
+        record.writeTo(output);
+        uncheckedOutput.writeInt((int) checksum.getValue());
+    }
+}

@@ -1,0 +1,116 @@
+package io.arimadb.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.StagedRestore;
+import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.rpc.proto.StoredTable;
+import java.util.List;
+import org.pcollections.TreePVector;
+
+/**
+ * Publishes a backup's tables, users and searches in one state transition. Until then they belong to an open
+ * transaction, so an interrupted restore leaves nothing.
+ */
+public final class CatalogRestore {
+    /** A quarter of the limit of a log record. */
+    private static final int FRAGMENT_BYTES = 1_000_000;
+
+    private CatalogRestore() {}
+
+    /** Throws unless {@code actor} may restore into {@code state}. The commit checks again. */
+    public static void checkRestorable(CatalogState state, String actor) {
+        state.users.checkAdministrator(actor, "restore a backup");
+        // Searches keep their ids, and a cluster never gives one id to two searches.
+        if (!state.tables.isEmpty() || state.searches.lastSearchId() > 0) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a restore needs a cluster that has no table and has never run a search; this one has table count %d and last search_id %d"
+                            .formatted(state.tables.size(), state.searches.lastSearchId()));
+        }
+    }
+
+    /** Returns {@code definition} as the restoring transaction sees the table after creating it. */
+    public static TableSnapshot createEmptyTable(StoredTable definition) {
+        return TableSnapshot.createEmpty(
+                TableSnapshot.UNCOMMITTED_ID,
+                definition.getName(),
+                definition.getOwner(),
+                CatalogMessages.toSchema(definition.getSchema()));
+    }
+
+    /**
+     * Executes {@code commit}, which creates and fills the tables of {@code backup}, together with the rest of {@code
+     * backup}. A user who already exists stays as it is.
+     */
+    public static void publishBackup(Catalog catalog, CatalogCommand.CommitTransaction commit, StoredCatalog backup) {
+        ByteString content = StagedRestore.newBuilder()
+                .setCommit(commit)
+                .setCatalog(backup)
+                .build()
+                .toByteString();
+        for (int offset = 0; offset < content.size(); offset += FRAGMENT_BYTES) {
+            catalog.execute(CatalogCommand.newBuilder()
+                    .setStageRestore(CatalogCommand.StageRestore.newBuilder()
+                            .setTransactionId(commit.getTransactionId())
+                            .setFragment(content.substring(offset, Math.min(content.size(), offset + FRAGMENT_BYTES))))
+                    .build());
+        }
+        catalog.execute(CatalogCommand.newBuilder()
+                .setCommitRestore(commit.getTransactionId())
+                .build());
+    }
+
+    static void commitRestore(CatalogState previous, StateBuilder next, long transactionId) {
+        StagedRestore restore = parseRestore(previous.transactions.getOpenTransaction(transactionId));
+        checkRestorable(previous, restore.getCommit().getActor());
+        new TableEditor(previous, next).commitTransaction(restore.getCommit());
+
+        StoredCatalog backup = restore.getCatalog();
+        backup.getUsersList().stream()
+                .filter(user -> previous.findUser(user.getName()).isEmpty())
+                .forEach(user -> next.users = next.users.putUser(CatalogCodec.decodeUser(user)));
+
+        // The cluster may have had tables, whose ids still name cached chunks.
+        long tableIdOffset = previous.lastTableId;
+        next.lastTableId = tableIdOffset + backup.getLastTableId();
+        backup.getTablesList().forEach(definition -> restoreDefinition(next, definition, tableIdOffset));
+
+        next.searches = SearchRegistry.createEmpty(backup.getLastSearchId(), backup.getLastFitId());
+        for (StoredCatalog.Search message : backup.getSearchesList()) {
+            StoredCatalog.Search.Builder search = message.toBuilder();
+            search.getDefinitionBuilder()
+                    .setTableId(tableIdOffset + message.getDefinition().getTableId());
+            next.searches = next.searches.addSearch(CatalogCodec.decodeSearch(search.build()));
+        }
+    }
+
+    /** A table keeps its version, so that the snapshot_version of its fits stays comparable with it. */
+    private static void restoreDefinition(StateBuilder next, StoredTable definition, long tableIdOffset) {
+        TableSnapshot filled = requireNonNull(next.tables.get(definition.getName()));
+        next.putTable(new TableSnapshot(
+                tableIdOffset + definition.getId(),
+                filled.name(),
+                definition.getOwner(),
+                filled.schema(),
+                definition.getVersion(),
+                filled.blocksById(),
+                List.of(),
+                new ChangeLog(definition.getVersion(), TreePVector.empty()),
+                CatalogMessages.toGrants(definition.getGrantsList())));
+    }
+
+    private static StagedRestore parseRestore(OpenTransaction transaction) {
+        try {
+            return StagedRestore.parseFrom(transaction.stagedRestore());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException(
+                    "transaction %d has staged an incomplete restore".formatted(transaction.id()), e);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.arimadb.coordinator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.rpc.proto.BackupRecord;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class BackupFormatTest {
+    private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+    private final int[] recordOffsets = new int[3];
+    private final byte[] backup;
+
+    BackupFormatTest() throws IOException {
+        BackupWriter writer = new BackupWriter(output);
+        writer.writeRecord(BackupRecord.newBuilder()
+                .setHeader(BackupRecord.Header.newBuilder().setSnapshotMicros(5)));
+        recordOffsets[0] = output.size();
+        for (int index = 1; index < recordOffsets.length; index++) {
+            writer.writeRecord(BackupRecord.newBuilder().setRows(ByteString.copyFromUtf8("rows " + index)));
+            recordOffsets[index] = output.size();
+        }
+        writer.writeRecord(BackupRecord.newBuilder()
+                .setTrailer(BackupRecord.Trailer.newBuilder().setRowCount(7)));
+        backup = output.toByteArray();
+    }
+
+    @Test
+    void onlyTheWholeFileIsAccepted() throws IOException {
+        assertThat(readBackup(backup).getRowCount()).isEqualTo(7);
+        for (int length = 0; length < backup.length; length++) {
+            assertRefused(Arrays.copyOf(backup, length), "incomplete");
+        }
+        assertRefused(Arrays.copyOf(backup, backup.length + 1), "data follows");
+    }
+
+    @Test
+    void everyFlippedBitIsDetected() {
+        for (int bitIndex = 0; bitIndex < backup.length * Byte.SIZE; bitIndex++) {
+            byte[] damaged = backup.clone();
+            int byteIndex = bitIndex / Byte.SIZE;
+            damaged[byteIndex] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertRefused(damaged, byteIndex < 4 ? "magic number" : byteIndex < 8 ? "format version" : "checksum");
+        }
+    }
+
+    @Test
+    void missingRepeatedAndSwappedRecordsAreDetected() {
+        byte[] header = Arrays.copyOf(backup, recordOffsets[0]);
+        byte[] first = Arrays.copyOfRange(backup, recordOffsets[0], recordOffsets[1]);
+        byte[] second = Arrays.copyOfRange(backup, recordOffsets[1], recordOffsets[2]);
+        byte[] trailer = Arrays.copyOfRange(backup, recordOffsets[2], backup.length);
+        assertRefused(Bytes.concat(header, first, trailer), "checksum");
+        assertRefused(Bytes.concat(header, first, first, second, trailer), "checksum");
+        assertRefused(Bytes.concat(header, second, first, trailer), "checksum");
+    }
+
+    private static BackupRecord.Trailer readBackup(byte[] content) throws IOException {
+        return new BackupReader(new ByteArrayInputStream(content)).readToEnd();
+    }
+
+    private static void assertRefused(byte[] content, String expectedText) {
+        assertThatThrownBy(() -> readBackup(content))
+                .isInstanceOf(ArimadbException.class)
+                .hasMessageContaining(expectedText);
+    }
+}
