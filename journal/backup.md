@@ -1,0 +1,44 @@
+# Backup, restore and privileges
+
+## The problem
+
+Release 0.1.0 could not keep a model outside its cluster. COPY exported one table at a time, each from a different instant,
+and copying data directories needed a stopped cluster and restored only onto the same workers. A loading job had to be an
+administrator or own its table.
+
+## What a backup holds
+
+Only the first option was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Assessment |
+|---|---|
+| **Visible rows, in the column encoding of scans** | Uses the existing scan, pins, replica failover and write path. Tombstones are resolved, and new block ids and placements come without further code. All bytes pass through one coordinator. |
+| Block files, copied from the workers | Could run in parallel, but needs a new authenticated path to the workers. A block's header holds its id, so each would be rewritten, and tombstones and commit orders would need translating. |
+| A script of SQL and COPY | Needs a snapshot that spans statements, and statements that insert models. Formatting every value costs more than copying pages. |
+
+It is one file, so one rename publishes it. Checksums are cumulative, because a checksum for each record alone accepts a
+file with a record missing or moved. A record's length has its own checksum, so that damage cannot cause a large allocation.
+
+A running fit pins an older version of its table than the backup holds. Resubmitting it after the restore would include later
+rows and break P4, and backing up each pinned version could multiply the size. It is restored as failed.
+
+## An atomic restore
+
+A log record is limited to 4 MB. At 500 fits a day, the models exceed that within weeks.
+
+| Option | Assessment |
+|---|---|
+| One commit for each table and search, then a marker | Every reader must check the marker, and an interrupted restore needs a cleanup. |
+| **Fragments staged in the open transaction, and one record that applies them** | An abort, a coordinator's restart and the cleanup of orphaned transactions already discard the transaction, and the fragments with it. No reader changes. |
+
+Searches keep their ids, because scripts store them, so the target must never have issued one. Table ids are not visible in
+that way, and are offset by the target's last one, since they name cached chunks.
+
+Users who exist in the target keep its passwords. Otherwise a restore would replace the password that the operator is using,
+and a local cluster's `pgpass` would stop working.
+
+## Privileges
+
+Grants are a field of the table, and GRANT is a statement of the transaction. So they roll back as in PostgreSQL, vanish with
+the table, and are checked against the state in which the commit is applied. A separate registry would have needed its own
+cleanup, and an id for a table that the same transaction creates.
