@@ -3,6 +3,7 @@ package io.arimadb.worker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.kernel.KernelWarmUp;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -33,6 +34,7 @@ public final class Worker implements AutoCloseable {
 
     private final FairExecutor executor =
             new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
+    private final MemoryBudget memoryBudget = MemoryBudget.createForProcess();
     private final BlockStore blockStore;
     private final BlockScrubber scrubber;
     private final List<ChunkSegment> segments;
@@ -69,7 +71,7 @@ public final class Worker implements AutoCloseable {
         List<BindableService> services = List.of(
                 membership.getWitness(),
                 new BlockService(blocks, membership::getDiskId, peers, executor),
-                new ChunkService(chunkStore, blocks::open, peers, executor));
+                new ChunkService(chunkStore, blocks::open, peers, executor, memoryBudget));
         server = RpcServer.start(
                 config.bindAddress().host(),
                 config.bindAddress().port(),
@@ -125,7 +127,7 @@ public final class Worker implements AutoCloseable {
     private void warmUpRedistribution(WorkerConfig config) {
         try {
             waitForBlocks(REDISTRIBUTION_WARM_UP_BLOCK_BYTES);
-            new RedistributionWarmUp(config.dataDirectory().resolve("warm-up"), config.tls(), executor)
+            new RedistributionWarmUp(config.dataDirectory().resolve("warm-up"), config.tls(), executor, memoryBudget)
                     .runRounds(chunkStore);
             LOGGER.info("Redistribution warm-up finished");
         } catch (ArimadbException e) {

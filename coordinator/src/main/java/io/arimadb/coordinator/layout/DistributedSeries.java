@@ -10,6 +10,7 @@ import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.SeriesPlan;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -109,7 +110,7 @@ final class DistributedSeries implements TableSeries {
     }
 
     @Override
-    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+    public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return type.cast(shared.statistics.getStatistic(shared.runner.sequence().getDigest(), key, computation));
     }
 

@@ -135,6 +135,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         long byteCount = 0;
         int previousIndex = -1;
         for (int index : indexes) {
+            request.setMaxChunkRowCount(Math.max(request.getMaxChunkRowCount(), sequence.getChunkRowCount(index)));
             boolean hasPredecessor = index == previousIndex + 1;
             PassInput.Builder pass = PassInput.newBuilder()
                     .setFirstRowIndex(sequence.getFirstRowIndex(index))

@@ -18,6 +18,7 @@ import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -144,7 +145,7 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
-        public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+        public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
             return computation.get();
         }
 

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.simulation;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -27,9 +28,11 @@ import io.arimadb.rpc.proto.RelayResponse;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** One worker's chunks, as chunks.proto specifies them. All rows of a chunk have the same value. */
 final class SimulatedChunkService {
@@ -45,11 +48,13 @@ final class SimulatedChunkService {
         this.cluster = cluster;
     }
 
-    /** The simulation's task. Its first sum counts chunks, and its second rounds differently in each order. */
-    static TaskResult computeResult(double parameter, double value, double previousValue, double[] input) {
+    /** The simulation's task. Its first sum counts chunks, and its second rounds differently in each order. The last
+     * output is the state that is handed on: the number of chunks of its group so far. */
+    static TaskResult computeResult(
+            double parameter, double value, double previousValue, double[] input, double state) {
         return new TaskResult(
                 new double[] {1, parameter * value},
-                List.of(new double[] {parameter, value, previousValue, input.length}));
+                List.of(new double[] {parameter, value, previousValue, input.length, state + 1}));
     }
 
     void evictChunks() {
@@ -162,6 +167,7 @@ final class SimulatedChunkService {
                 ProcessChunksResponse.newBuilder().setPassId(request.getPassId());
         MergeTree tree = new MergeTree();
         StoredChunk previous = null;
+        Map<Integer, double[]> outputsByIndex = new HashMap<>();
         for (ChunkItem item : request.getItemsList()) {
             StoredChunk chunk = chunksById.get(item.getView().getId());
             if (chunk == null) {
@@ -172,9 +178,11 @@ final class SimulatedChunkService {
                 response.addResultsBuilder().setIndex(item.getIndex()).setValues(ChunkMessages.encodeDoubles(values));
             } else if (item.getPass().hasHistory()) {
                 double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
-                tree.addNode(runTask(request, item, chunk.value, history[history.length - 1]));
+                runTask(request, item, chunk.value, history[history.length - 1], outputsByIndex)
+                        .ifPresent(tree::addNode);
             } else if (item.getIndex() == 0 || previous != null) {
-                tree.addNode(runTask(request, item, chunk.value, previous == null ? 0 : previous.value));
+                runTask(request, item, chunk.value, previous == null ? 0 : previous.value, outputsByIndex)
+                        .ifPresent(tree::addNode);
             }
             previous = chunk;
             if (!tree.getNodes().isEmpty() && cluster.drawDuplication()) {
@@ -185,15 +193,31 @@ final class SimulatedChunkService {
         return response.build();
     }
 
-    private static MergeNode runTask(ProcessChunksRequest request, ChunkItem item, double value, double previousValue) {
-        double parameter = ChunkMessages.toTask(request.getTasks(0)).parameters()[0];
+    /** Returns nothing if the chunk takes the state of one in this request that did not run. */
+    private static Optional<MergeNode> runTask(
+            ProcessChunksRequest request,
+            ChunkItem item,
+            double value,
+            double previousValue,
+            Map<Integer, double[]> outputsByIndex) {
+        ChunkTask task = ChunkMessages.toTask(request.getTasks(0));
         double[] input = ChunkMessages.decodeArrays(item.getPass().getChunkInputsList(), 1)
                 .getFirst();
-        return new MergeNode(
+        double state = 0;
+        if (task.groups().isChained(item.getIndex())) {
+            double[] handed = item.getPass().hasHistory() ? input : outputsByIndex.get(item.getIndex() - 1);
+            if (handed == null) {
+                return Optional.empty();
+            }
+            state = handed[handed.length - 1];
+        }
+        TaskResult result = computeResult(task.parameters()[0], value, previousValue, input, state);
+        outputsByIndex.put(item.getIndex(), result.chunkOutputs().getFirst());
+        return Optional.of(new MergeNode(
                 item.getIndex(),
                 1,
                 MergeNode.computeDigest(item.getView(), item.getPass().getFirstRowIndex()),
                 CHUNK_ROW_COUNT,
-                List.of(computeResult(parameter, value, previousValue, input)));
+                List.of(result)));
     }
 }

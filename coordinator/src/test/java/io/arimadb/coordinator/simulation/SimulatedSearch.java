@@ -13,6 +13,7 @@ import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
 import java.time.Duration;
@@ -79,8 +80,9 @@ final class SimulatedSearch {
 
     private void startPass(SimulatedLeader leader, PassRunner runner, int passNumber) {
         double parameter = cluster.random.nextDouble();
+        ChunkGroups groups = passNumber == PASS_COUNT ? new ChunkGroups(4, 0) : ChunkGroups.NONE;
         ListenableFuture<PassResult> pass = runner.startPass(List.of(new PassTask(
-                new ChunkTask(0, 1, new double[] {parameter}),
+                new ChunkTask(0, 1, new double[] {parameter}, groups),
                 Collections.nCopies(expectedValues.length, new double[inputLength]))));
         runningPass = pass;
         pass.addListener(
@@ -93,7 +95,7 @@ final class SimulatedSearch {
                         finish(leader, runner, Status.TIMED_OUT);
                         return;
                     }
-                    checkResult(pass.resultNow().results().getFirst(), parameter);
+                    checkResult(pass.resultNow().results().getFirst(), parameter, groups);
                     if (passNumber < PASS_COUNT) {
                         startPass(leader, runner, passNumber + 1);
                     } else {
@@ -118,7 +120,7 @@ final class SimulatedSearch {
                 failure);
     }
 
-    private void checkResult(TaskResult result, double parameter) {
+    private void checkResult(TaskResult result, double parameter, ChunkGroups groups) {
         int chunkCount = expectedValues.length;
         EventLoop loop = cluster.loop;
         loop.check(
@@ -129,8 +131,9 @@ final class SimulatedSearch {
                 chunkCount);
         for (int index = 0; index < Math.min(chunkCount, result.chunkOutputs().size()); index++) {
             double[] output = result.chunkOutputs().get(index);
+            loop.check(output[4] == index % groups.length() + 1, "P2", "chunk %d was handed the wrong state", index);
             loop.check(
-                    output[0] == parameter && output[3] == inputLength,
+                    output[0] == parameter && (groups.isChained(index) || output[3] == inputLength),
                     "P2",
                     "the result of chunk %d belongs to another pass",
                     index);

@@ -17,6 +17,7 @@ import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class ChunkedObjective implements Objective {
 
     /** A longer history is a transfer through the coordinator, which must cost less than the pass that it saves. */
     private static final int MAX_TRANSFERRED_HISTORY_LENGTH = 1 << 16;
+
+    /** The inputs and outputs of a pass, each as arrays and as messages; the handoffs; and the states of two scans. */
+    private static final int STATE_COPY_COUNT = 8;
 
     /** Larger states are not kept for the next evaluation, which then starts from zero. */
     private static final long MAX_LAGGED_STATE_BYTES = 1 << 20;
@@ -118,6 +122,13 @@ public final class ChunkedObjective implements Objective {
                 return seededPass.get();
             }
         }
+        long byteCount =
+                STATE_COPY_COUNT * groups.getStateBytes(task) + TaskSize.BYTES_PER_CHUNK * series.getChunkCount();
+        return series.callWithMemory(
+                "the correction of boundary states", byteCount, () -> correctStates(task, groups, initialStates));
+    }
+
+    private CheckedPass correctStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
         ScannedPass pass = options.lagging() == Lagging.PLAIN
                 ? convergeByLagging(task, groups, initialStates)
                 : convergeByCorrection(task, groups, initialStates);

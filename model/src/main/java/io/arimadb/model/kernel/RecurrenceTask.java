@@ -9,7 +9,9 @@ import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
 import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +29,9 @@ public record RecurrenceTask(
     private static final List<Precision> PRECISIONS = List.of(Precision.values());
     private static final List<Output> OUTPUTS = List.of(Output.values());
     private static final List<DerivativeOrder> DERIVATIVE_ORDERS = List.of(DerivativeOrder.values());
+
+    /** A scan of the lanes holds their assumed, end and corrected states, and the corrections. */
+    private static final int LANE_STATE_COPY_COUNT = 4;
 
     /** Lets the chunks of a pass share the transfers, which take milliseconds to compute for a high order. */
     private static final LoadingCache<ImmutableDoubleArray, RecurrenceTask> DECODED = Caffeine.newBuilder()
@@ -79,6 +84,21 @@ public record RecurrenceTask(
         return selectGraph(firstRowIndex).getStateLength()
                         * recurrence.getPrecision().getWidth()
                 + getOutputSumLength();
+    }
+
+    /** Returns the size of this task on chunks that give {@code outputCount} outputs. */
+    public TaskSize estimateSize(int outputCount) {
+        FilterGraph graph = recurrence.getGraphs().exact();
+        // Each signal has a window, in every lane and in the single lane that runs the remaining rows.
+        long windowLength = 2L * Arrays.stream(graph.maxLags()).sum()
+                + (long) graph.getSignalCount() * graph.getTileLength(ChunkValues.LANE_COUNT);
+        long laneLength = windowLength + (long) LANE_STATE_COPY_COUNT * graph.getStateLength();
+        return TaskSize.ofDoubles(
+                getPassSumCount() + 1,
+                (long) getChunkOutputLength(0) * (seeding == Seeding.CHUNKS ? 1 : outputCount),
+                laneLength
+                        * (ChunkValues.LANE_COUNT + 1)
+                        * recurrence.getPrecision().getWidth());
     }
 
     /** Returns the end state of each chunk of a pass. */

@@ -7,6 +7,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.summary.Residuals;
 import java.util.List;
 import java.util.NavigableSet;
@@ -22,7 +23,12 @@ public final class CommonRows {
 
     private final NavigableSet<Integer> startRowIndexes;
 
-    private record CacheKey(int rowCount) {}
+    private record CacheKey(int rowCount) implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return (long) rowCount * Double.BYTES;
+        }
+    }
 
     /** @param orders all orders of the search, including those that have an outcome already */
     public CommonRows(List<Order> orders) {

@@ -2,11 +2,12 @@ package io.arimadb.model.series;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
@@ -19,18 +20,14 @@ public final class ChunkValues {
     /** Independent of the hardware's vector width, because it determines the summation order. */
     public static final int LANE_COUNT = 8;
 
-    private static final int MAX_MEMOIZED_COUNT = 16;
-
     private final MemorySegment segment;
     private final int rowCount;
-    private final Cache<Object, Object> memoized = Caffeine.newBuilder()
-            .maximumSize(MAX_MEMOIZED_COUNT)
-            .executor(Runnable::run)
-            .build();
+    private final BiFunction<StatisticKey, Supplier<?>, Object> statistics;
 
-    private ChunkValues(MemorySegment segment, int rowCount) {
+    private ChunkValues(MemorySegment segment, int rowCount, BiFunction<StatisticKey, Supplier<?>, Object> statistics) {
         this.segment = segment.asSlice(0, getByteSize(rowCount));
         this.rowCount = rowCount;
+        this.statistics = statistics;
     }
 
     public static long getByteSize(int rowCount) {
@@ -59,7 +56,15 @@ public final class ChunkValues {
 
     /** Wraps the bytes that {@link #write} produced. */
     public static ChunkValues wrap(MemorySegment segment, int rowCount) {
-        return new ChunkValues(segment, rowCount);
+        return new ChunkValues(segment, rowCount, (_, computation) -> computation.get());
+    }
+
+    /** Returns the same values, whose statistics are kept in {@code cache}. {@code chunkId} identifies the values. */
+    public ChunkValues withCache(BudgetedCache cache, Object chunkId) {
+        return new ChunkValues(
+                segment,
+                rowCount,
+                (key, computation) -> cache.getValue(List.of(chunkId, key), key.estimateBytes(), computation));
     }
 
     public int getRowCount() {
@@ -97,10 +102,10 @@ public final class ChunkValues {
     }
 
     /**
-     * Caches a small statistic of this chunk. {@code key} must include every other input of {@code computation}, such as
+     * Returns a statistic of this chunk, from its cache if it has one. {@code key} must include every other input of {@code computation}, such as
      * the history values, and {@code computation} must not call this method.
      */
-    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
-        return type.cast(memoized.get(key, _ -> computation.get()));
+    public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
+        return type.cast(statistics.apply(key, computation));
     }
 }

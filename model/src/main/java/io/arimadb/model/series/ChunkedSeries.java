@@ -35,8 +35,18 @@ public interface ChunkedSeries {
     double[] readValues(long firstRowIndex, int count);
 
     /**
-     * Computes a small statistic of the rows once for all fits of this series. Concurrent callers with an equal
+     * Computes a statistic of the rows once for all fits of this series. Concurrent callers with an equal
      * {@code key} wait for one computation.
      */
-    <T> T memoize(Object key, Class<T> type, Supplier<T> computation);
+    <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation);
+
+    /**
+     * Runs {@code action} once the heap has room for {@code byteCount}, which must cover the tasks that it runs. The action
+     * must not wait for another fit.
+     *
+     * @param purpose a constant noun phrase for errors and metrics
+     */
+    default <T> T callWithMemory(String purpose, long byteCount, Supplier<T> action) {
+        return action.get();
+    }
 }

@@ -107,7 +107,7 @@ public final class LocalSeries implements ChunkedSeries {
     }
 
     @Override
-    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+    public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return type.cast(memoized.computeIfAbsent(key, _ -> new Memo<>()).get(computation));
     }
 

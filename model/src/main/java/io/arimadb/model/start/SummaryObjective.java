@@ -30,6 +30,7 @@ final class SummaryObjective {
     /** Beyond this error, the products do not tell minima apart. */
     private static final double MAX_ERROR = 1e-5;
 
+    private final ChunkedSeries series;
     private final SeriesSummary summary;
     private final Order order;
     private final ToeplitzObjective toeplitz;
@@ -43,6 +44,7 @@ final class SummaryObjective {
     record Estimate(Quadratic sumOfSquares, Accuracy accuracy, double relativeError) {}
 
     SummaryObjective(ChunkedSeries series, Order order, int lagCount) {
+        this.series = series;
         summary = SeriesSummary.of(series, Differencing.of(order), lagCount);
         this.order = new Order(order.factors().stream()
                 .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
@@ -91,13 +93,20 @@ final class SummaryObjective {
         }
         int lagCount = toeplitz.findLagCount(coefficients, required);
         if (lagCount > 0) {
-            return createEstimate(toeplitz.evaluate(coefficients, lagCount), required, coefficients);
+            return createEstimate(evaluateToeplitz(coefficients, lagCount), required, coefficients);
         }
         Accuracy accuracy =
                 summary.isWhole() ? Accuracy.NONE : toeplitz.getAccuracy(coefficients, summary.getLagCount());
         return accuracy == Accuracy.NONE
                 ? null
-                : createEstimate(toeplitz.evaluate(coefficients, summary.getLagCount()), accuracy, coefficients);
+                : createEstimate(evaluateToeplitz(coefficients, summary.getLagCount()), accuracy, coefficients);
+    }
+
+    private Quadratic evaluateToeplitz(double[] coefficients, int lagCount) {
+        return series.callWithMemory(
+                "an evaluation on a summary",
+                toeplitz.estimateBytes(lagCount),
+                () -> toeplitz.evaluate(coefficients, lagCount));
     }
 
     private @Nullable Estimate createEstimate(Quadratic sumOfSquares, Accuracy accuracy, double[] coefficients) {

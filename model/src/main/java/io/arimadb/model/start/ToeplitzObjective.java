@@ -15,6 +15,12 @@ import java.util.function.BiFunction;
 final class ToeplitzObjective {
     private static final int MIN_LAG_COUNT = 16;
 
+    /** A longer taper takes megabytes, which only an evaluation reserves. */
+    private static final int MAX_CACHED_TAPER_LAG_COUNT = 1 << 12;
+
+    /** The two-sided sequences that an evaluation holds at once, besides one for each coefficient. */
+    private static final int SEQUENCE_COUNT = 14;
+
     private final SeriesSummary summary;
     private final Order order;
     private final BiFunction<double[], double[], Quadratic> recurrence;
@@ -46,9 +52,16 @@ final class ToeplitzObjective {
                 .reduce(Accuracy.NONE, (_, higher) -> higher);
     }
 
+    /** Returns a bound on what {@link #evaluate} holds at once. */
+    long estimateBytes(int lagCount) {
+        return (SEQUENCE_COUNT + order.getCoefficientCount()) * 2L * lagCount * Double.BYTES;
+    }
+
     Quadratic evaluate(double[] coefficients, int lagCount) {
         SeriesSummary.Decomposition decomposition = summary.getDecomposition(lagCount);
-        double[] taper = tapers.computeIfAbsent(lagCount, this::createTaper);
+        double[] taper = lagCount > MAX_CACHED_TAPER_LAG_COUNT
+                ? createTaper(lagCount)
+                : tapers.computeIfAbsent(lagCount, this::createTaper);
         return ToeplitzForm.evaluate(order, coefficients, decomposition.interior(), taper)
                 .add(recurrence.apply(decomposition.edges(), coefficients));
     }

@@ -6,6 +6,7 @@ import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import java.util.Arrays;
@@ -15,7 +16,13 @@ import java.util.Map;
 
 /** The chunk task that outputs {@link FilterEnergies}. Its parameters are the center and the differencing's periods. */
 public final class EnergyTask {
-    private record CacheKey(Differencing differencing, double center, ImmutableDoubleArray history) {}
+    private record CacheKey(Differencing differencing, double center, ImmutableDoubleArray history)
+            implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return (3L * FilterEnergies.NODE_COUNT + history.length()) * Double.BYTES;
+        }
+    }
 
     private EnergyTask() {}
 

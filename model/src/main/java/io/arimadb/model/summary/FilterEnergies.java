@@ -2,6 +2,7 @@ package io.arimadb.model.summary;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -22,7 +23,12 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
             .mapToDouble(node -> 2 / (1 + StrictMath.exp(LOGARITHM_STEP * node - FIRST_LOGARITHM)))
             .toArray();
 
-    private record CacheKey(Differencing differencing) {}
+    private record CacheKey(Differencing differencing) implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return 3L * NODE_COUNT * Double.BYTES;
+        }
+    }
 
     /** Returns the energies of the centered series that {@code summary} describes, which all fits share. */
     public static FilterEnergies of(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {

@@ -7,6 +7,7 @@ import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,6 +26,16 @@ public final class ResidualTasks {
     /** The sums are {@link ChunkSummary#shiftTo} of the residuals from {@code firstRowIndex} on. */
     static ChunkTask createSummary(ChunkTask planTask, int firstRowIndex, int lagCount, double center) {
         return wrapTask(planTask, ChunkOperations.RESIDUAL_SUMMARY, firstRowIndex, lagCount, center);
+    }
+
+    public static TaskSize estimateSize(ChunkTask task, int chunkCount, int rowCount) {
+        double[] arguments = task.parameters();
+        if (task.operation() == ChunkOperations.RESIDUAL_RANGE) {
+            long outputCount = (long) Math.min(arguments[1] - arguments[0], arguments[2] * chunkCount);
+            return TaskSize.ofDoubles(0, outputCount, 2L * rowCount);
+        }
+        long lagCount = (long) arguments[1];
+        return TaskSize.ofDoubles(lagCount + 1, 0, 3L * rowCount + 20 * lagCount);
     }
 
     public static TaskResult executeRange(ChunkValues chunk, TaskInput input) {

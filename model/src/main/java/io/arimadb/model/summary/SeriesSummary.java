@@ -3,6 +3,7 @@ package io.arimadb.model.summary;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,13 @@ public final class SeriesSummary {
      */
     public record Decomposition(double[] edges, Interior interior) {}
 
-    private record CacheKey(Differencing differencing, int lagCount) {}
+    /** {@code valueCount} is the lag count, or the row count of a series that is held whole. */
+    private record CacheKey(Differencing differencing, boolean isWhole, long valueCount) implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return SeriesSummary.estimateBytes(valueCount + differencing.getLag());
+        }
+    }
 
     /** Reads {@code count} consecutive values into a new array. */
     interface ValueReader {
@@ -84,9 +91,14 @@ public final class SeriesSummary {
                         .sums();
         boolean whole = isHeldWhole(series.getRowCount() - differencing.getLag(), lagCount);
         return series.memoize(
-                new CacheKey(differencing, whole ? 0 : lagCount),
+                new CacheKey(differencing, whole, whole ? series.getRowCount() : lagCount),
                 SeriesSummary.class,
                 () -> new SeriesSummary(series::readValues, series.getRowCount(), differencing, lagCount, sumProducts));
+    }
+
+    /** Bounds a summary of {@code lagCount} lags: six arrays of that length, and as much in all its decompositions. */
+    public static long estimateBytes(long lagCount) {
+        return 12 * lagCount * Double.BYTES;
     }
 
     /** Returns whether a summary with {@code lagCount} lags holds all of {@code rowCount} differenced values. */

@@ -5,6 +5,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import java.util.Arrays;
@@ -18,7 +19,13 @@ public final class SummaryTask {
     /** A longer summary of a chunk is almost as large as the chunk. */
     private static final int MAX_CACHED_LAG_COUNT = 1 << 14;
 
-    private record CacheKey(Differencing differencing, int lagCount, ImmutableDoubleArray history) {}
+    private record CacheKey(Differencing differencing, int lagCount, ImmutableDoubleArray history)
+            implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return (2L * lagCount + history.length()) * Double.BYTES;
+        }
+    }
 
     private SummaryTask() {}
 

@@ -2,6 +2,7 @@ package io.arimadb.model.iteration;
 
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -41,7 +42,7 @@ public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, Li
     }
 
     @Override
-    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+    public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return delegate.memoize(key, type, computation);
     }
 }

@@ -5,6 +5,7 @@ import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import java.util.Arrays;
@@ -82,7 +83,7 @@ final class FaultySeries implements ChunkedSeries {
     }
 
     @Override
-    public <T> T memoize(Object key, Class<T> type, Supplier<T> computation) {
+    public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return series.memoize(key, type, computation);
     }
 }

@@ -1,7 +1,9 @@
 package io.arimadb.worker.chunk;
 
 import com.google.common.primitives.Longs;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.model.series.ChunkChain;
 import io.arimadb.model.series.ChunkTask;
@@ -19,6 +21,7 @@ import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,15 +33,25 @@ import java.util.stream.Collectors;
 
 /** Executes one {@link ProcessChunksRequest}. A position is an index into the request's items. */
 final class ChunkProcessor {
+    /** A request waits only for requests that are running, and its caller can cancel it, so this is a safeguard. */
+    private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
+
     private final ChunkStore store;
+    private final BudgetedCache statistics;
     private final FairExecutor executor;
     private final BlockWriter blockWriter;
     private final ProcessChunksRequest request;
     private final List<ChunkTask> tasks;
     private final int historyLength;
 
-    ChunkProcessor(ChunkStore store, FairExecutor executor, BlockWriter blockWriter, ProcessChunksRequest request) {
+    ChunkProcessor(
+            ChunkStore store,
+            BudgetedCache statistics,
+            FairExecutor executor,
+            BlockWriter blockWriter,
+            ProcessChunksRequest request) {
         this.store = store;
+        this.statistics = statistics;
         this.executor = executor;
         this.blockWriter = blockWriter;
         this.request = request;
@@ -47,12 +60,22 @@ final class ChunkProcessor {
                 tasks.stream().mapToInt(ChunkTask::historyLength).max().orElse(0);
     }
 
-    ProcessChunksResponse process() {
+    /** Waits until {@code reservation} covers the work and its response, which it splits to fit {@code targetBytes}. */
+    ProcessChunksResponse process(MemoryBudget.Reservation reservation, long targetBytes) {
+        // One more than can run keeps the executor's queue from becoming empty.
+        int concurrency = executor.getThreadCount() + 1;
+        if (!tasks.isEmpty()) {
+            int rowCount = request.getMaxChunkRowCount();
+            RequestSize size = RequestSize.estimate(tasks, request.getItemsCount(), rowCount, concurrency, targetBytes);
+            reservation.resize(size.byteCount(), QUEUE_TIMEOUT);
+            concurrency = size.concurrency();
+        }
         ResponseCollector collector = new ResponseCollector();
         ChunkItem firstItem = request.getItems(0);
         if (!firstItem.hasPass()) {
             processChains(
                     collector,
+                    concurrency,
                     chain -> executor.call(request.getQueueKey(), () -> inspectChunk(chain.getFirst()))
                             .ifPresent(collector::addResult));
         } else if (firstItem.getPass().getOutputTargetsCount() > 0) {
@@ -60,7 +83,7 @@ final class ChunkProcessor {
                 writeOutputs(position).ifPresent(collector::addResult);
             }
         } else {
-            processChains(collector, chain -> runChain(chain, collector));
+            processChains(collector, concurrency, chain -> runChain(chain, collector));
         }
         ProcessChunksResponse.Builder response = collector.createResponse().setPassId(request.getPassId());
         request.getItemsList().stream()
@@ -73,14 +96,13 @@ final class ChunkProcessor {
      * Starts with the chunks in memory, which loading the others could evict. Once the response is full, the remaining
      * items are left to the coordinator's next request.
      */
-    private void processChains(ResponseCollector collector, Consumer<List<Integer>> operation) {
+    private void processChains(ResponseCollector collector, int concurrency, Consumer<List<Integer>> operation) {
         Map<Boolean, List<List<Integer>>> chainsByResidence = listChains().stream()
                 .collect(Collectors.partitioningBy(chain ->
                         store.isInMemory(request.getItems(chain.getFirst()).getView())));
         List<List<Integer>> chains = new ArrayList<>(chainsByResidence.getOrDefault(true, List.of()));
         chains.addAll(chainsByResidence.getOrDefault(false, List.of()));
-        // One more than can run keeps the executor's queue from becoming empty.
-        TaskGroup.mapConcurrently(chains, executor.getThreadCount() + 1, chain -> {
+        TaskGroup.mapConcurrently(chains, concurrency, chain -> {
             if (!collector.isFull()) {
                 operation.accept(chain);
             }
@@ -164,7 +186,7 @@ final class ChunkProcessor {
                                         chunk.getValues().getRowCount(),
                                         chain.executeNext(
                                                 item.getIndex(),
-                                                chunk.getValues(),
+                                                chunk.getValues().withCache(statistics, item.getView()),
                                                 createInputs(item.getPass(), history))))));
     }
 

@@ -1,6 +1,8 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockWriter;
@@ -31,6 +33,8 @@ import java.util.function.Function;
 public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private static final Object BACKGROUND_QUEUE = new Object();
 
+    private final MemoryBudget budget;
+    private final BudgetedCache statistics;
     private final ChunkStore store;
     private final FairExecutor executor;
     private final ChunkClient peers;
@@ -40,7 +44,13 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final ChunkBuilder builder;
 
     public ChunkService(
-            ChunkStore store, Function<BlockId, Block> blockOpener, WorkerDirectory directory, FairExecutor executor) {
+            ChunkStore store,
+            Function<BlockId, Block> blockOpener,
+            WorkerDirectory directory,
+            FairExecutor executor,
+            MemoryBudget budget) {
+        this.budget = budget;
+        this.statistics = new BudgetedCache(budget, "the summaries of chunks", budget.getMaxShareBytes() / 2);
         this.store = store;
         this.executor = executor;
         this.peers = new ChunkClient(directory);
@@ -77,8 +87,13 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void processChunks(ProcessChunksRequest request, StreamObserver<ProcessChunksResponse> observer) {
-        RpcCalls.respondInterruptibly(
-                observer, () -> new ChunkProcessor(store, executor, blockWriter, request).process());
+        // The reservation lasts until the response is serialized.
+        try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
+            RpcCalls.respondInterruptibly(
+                    observer,
+                    () -> new ChunkProcessor(store, statistics, executor, blockWriter, request)
+                            .process(reservation, budget.getMaxShareBytes() / 2));
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param spillDirectory stays empty
  */
 public record RedistributionWarmUp(
-        Path spillDirectory, @Nullable TlsFiles tls, FairExecutor executor) {
+        Path spillDirectory, @Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
     private static final int ROUND_COUNT = 250;
     private static final int BLOCK_COUNT = 128;
     private static final int BLOCKS_PER_SOURCE = 32;
@@ -56,7 +57,8 @@ public record RedistributionWarmUp(
                         new ChunkStore(List.of(new ChunkSegment(spillDirectory, MEMORY_BUDGET_BYTES, () -> 0)));
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
-            ChunkService service = new ChunkService(store, id -> blocks.get(id.sequence()), directory, executor);
+            ChunkService service =
+                    new ChunkService(store, id -> blocks.get(id.sequence()), directory, executor, budget);
             ChunkClient client = new ChunkClient(directory);
             try (RpcServer server = RpcServer.start(host, 0, tls, List.of(service))) {
                 directory.update(Map.of(0, new NodeAddress(host, server.getPort())));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.NodeAddress;
@@ -75,7 +76,10 @@ class RedistributionTest {
                     new ChunkStore(List.of(new ChunkSegment(directory.resolve("chunks"), 8 << 20, () -> 0)));
             closer.register(chunks::close);
             RpcServer server = RpcServer.start(
-                    "localhost", 0, null, List.of(new ChunkService(chunks, blocks::open, workers, executor)));
+                    "localhost",
+                    0,
+                    null,
+                    List.of(new ChunkService(chunks, blocks::open, workers, executor, new MemoryBudget(1 << 28))));
             closer.register(server::close);
             addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
             dataDirectories.add(directory);

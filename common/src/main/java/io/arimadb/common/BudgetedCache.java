@@ -1,0 +1,60 @@
+package io.arimadb.common;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+
+/**
+ * Keeps computed values in memory that a {@link MemoryBudget} can spare, and evicts the least recently used. A value that
+ * does not fit is computed and not kept. Thread-safe.
+ */
+public final class BudgetedCache implements AutoCloseable {
+    /** The key, the entry and the headers of the value's arrays. */
+    private static final long ENTRY_BYTES = 512;
+
+    private final MemoryBudget.Reservation reservation;
+    private final long maxBytes;
+    private final SequencedMap<Object, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+    private record Entry(Memo<Object> value, long byteCount) {}
+
+    /** The cache has the share of a user of its own. */
+    public BudgetedCache(MemoryBudget budget, String purpose, long maxBytes) {
+        this.reservation = budget.openReservation("(caches)", purpose);
+        this.maxBytes = maxBytes;
+    }
+
+    /** Concurrent callers with an equal {@code key} share one computation, whose result takes {@code byteCount}. */
+    public Object getValue(Object key, long byteCount, Supplier<?> computation) {
+        return findEntry(key, byteCount + ENTRY_BYTES).value.get(computation);
+    }
+
+    @Override
+    public synchronized void close() {
+        entries.clear();
+        reservation.close();
+    }
+
+    private synchronized Entry findEntry(Object key, long byteCount) {
+        Entry entry = entries.get(key);
+        if (entry == null) {
+            entry = new Entry(new Memo<>(), byteCount);
+            if (byteCount <= maxBytes && reserveEntry(byteCount)) {
+                entries.put(key, entry);
+            }
+        }
+        return entry;
+    }
+
+    private boolean reserveEntry(long byteCount) {
+        while (reservation.getByteCount() + byteCount > maxBytes
+                || !reservation.tryResize(reservation.getByteCount() + byteCount)) {
+            if (entries.isEmpty()) {
+                return false;
+            }
+            reservation.tryResize(
+                    reservation.getByteCount() - entries.pollFirstEntry().getValue().byteCount);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,7 @@
+package io.arimadb.model.series;
+
+/** Names a statistic of a series or of a chunk. Equal keys stand for equal values. */
+public interface StatisticKey {
+    /** Returns a bound on the heap that this key and its value take, which is reserved before the value is computed. */
+    long estimateBytes();
+}

@@ -1,0 +1,40 @@
+package io.arimadb.worker.chunk;
+
+import com.google.common.math.IntMath;
+import io.arimadb.model.series.ChunkOperations;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.TaskSize;
+import io.arimadb.rpc.chunk.ChunkLimits;
+import java.math.RoundingMode;
+import java.util.List;
+
+/**
+ * A bound on the worker's heap that one request of a pass takes.
+ *
+ * @param concurrency the number of chunks that may run at once
+ */
+record RequestSize(long byteCount, int concurrency) {
+    /** A result exists as arrays, as a message and in the transport's buffers. */
+    private static final int COPY_COUNT = 3;
+
+    /** Lowers the concurrency, down to 1, until the request takes at most {@code targetBytes}. */
+    static RequestSize estimate(
+            List<ChunkTask> tasks, int chunkCount, int rowCount, int maxConcurrency, long targetBytes) {
+        List<TaskSize> sizes = tasks.stream()
+                .map(task -> ChunkOperations.estimateSize(task, 1, rowCount))
+                .toList();
+        long historyBytes = tasks.stream()
+                .mapToLong(task -> (long) task.historyLength() * Double.BYTES)
+                .sum();
+        long sumBytes = sizes.stream().mapToLong(TaskSize::sumBytes).sum();
+        long outputBytes = sizes.stream().mapToLong(TaskSize::outputBytes).sum();
+        int maxNodeCount = Math.min(chunkCount, 2 * IntMath.log2(chunkCount, RoundingMode.CEILING));
+        long responseBytes = COPY_COUNT
+                * Math.min(ChunkLimits.TARGET_MESSAGE_BYTES, maxNodeCount * sumBytes + chunkCount * outputBytes);
+        long chunkBytes =
+                ChunkOperations.estimateWorkingBytes(sizes) + 2 * historyBytes + COPY_COUNT * (sumBytes + outputBytes);
+        int concurrency = Math.clamp(
+                (targetBytes - responseBytes) / Math.max(1, chunkBytes), 1, Math.min(chunkCount, maxConcurrency));
+        return new RequestSize(responseBytes + concurrency * chunkBytes, concurrency);
+    }
+}
