@@ -50,7 +50,9 @@ Mean evaluations from the zero start, over `(0..5,0..1,0..4)` on two seeds of 2e
 The first guess was a curved valley, for which a second, corrective step after each poor one is the usual cure. That raised
 the failures to 36, and their traces showed the real cause: a line in the coefficients bends to keep a coordinate on its bound,
 and its model omitted that curvature. With the curvature, none failed and the longest took 217 steps. The corrective step
-then saved only 3 to 10% of the evaluations, and was removed.
+then saved only 3 to 10% of the evaluations, and was removed. It is back from step 100 on: (4,2,5) on 14,844 rows of
+zero-start noise (seed 1083), from the zero start, follows a valley that is curved along both lines. It exceeded 1,000 steps
+without the correction and takes 628 with it. Tolerating more bend in a line in the coefficients did not help.
 
 **Bounds in narrow valleys.** Projecting a step onto the box leaves the valley, so a step may instead stop where it meets the
 bound. Allowing arbitrarily short stops made 3 of 4,320 fits alternate between two bounds forever; a stop must now cover 1e-3

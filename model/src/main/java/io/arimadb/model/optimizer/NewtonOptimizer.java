@@ -38,6 +38,9 @@ public final class NewtonOptimizer {
     /** Next to the unit circle a long step hardly changes the coefficients, but it decides whether they end on the bound. */
     static final double MAX_NEGLIGIBLE_STEP_LENGTH = 1e-2;
 
+    /** A run that has taken this many steps is probably in a valley that is curved along both kinds of line. */
+    private static final int MIN_CORRECTION_STEP_COUNT = 100;
+
     /** The increase, in rounding errors, that is accepted when the predicted decrease is not measurable. */
     private static final double MAX_ROUNDING_INCREASE = 50;
 
@@ -221,12 +224,37 @@ public final class NewtonOptimizer {
                 predictedDecrease < roundingError && decrease > -MAX_ROUNDING_INCREASE * roundingError;
         double gainRatio = hiddenByRounding ? 1 : decrease / predictedDecrease;
         if (gainRatio > MIN_GAIN_RATIO) {
-            point = trialPoint;
-            coefficients = DoubleDoubles.getHighParts(trialCoefficients);
-            sumOfSquares = trial;
-            function.onAccept();
+            acceptPoint(trialPoint, trialCoefficients, trial);
         }
-        return gainRatio;
+        return gainRatio > GOOD_GAIN_RATIO || Double.isInfinite(gainRatio) || stepCount < MIN_CORRECTION_STEP_COUNT
+                ? gainRatio
+                : correctStep(step, trialPoint, trial, predictedDecrease, gainRatio);
+    }
+
+    /** Steps from the end of a poor step back to the floor of a curved valley, and returns the better gain ratio. */
+    private double correctStep(
+            Step step, double[] trialPoint, Quadratic trial, double predictedDecrease, double gainRatio) {
+        double[] target = Step.compute(
+                        transform,
+                        trialPoint,
+                        holdsMean -> new LocalModel(transform, trialPoint, trial, false, holdsMean),
+                        step.getLength() / 4)
+                .findTarget(transform);
+        DD[] targetCoefficients = transform.toPreciseCoefficients(target);
+        stepCount++;
+        Quadratic corrected = function.evaluatePrecisely(targetCoefficients);
+        double correctedGainRatio = step.model().measureDecrease(corrected) / predictedDecrease;
+        if (correctedGainRatio > Math.max(gainRatio, MIN_GAIN_RATIO)) {
+            acceptPoint(target, targetCoefficients, corrected);
+        }
+        return Math.max(gainRatio, correctedGainRatio);
+    }
+
+    private void acceptPoint(double[] trialPoint, DD[] trialCoefficients, Quadratic trial) {
+        point = trialPoint;
+        coefficients = DoubleDoubles.getHighParts(trialCoefficients);
+        sumOfSquares = trial;
+        function.onAccept();
     }
 
     private boolean isWithinTolerance(DD[] trialCoefficients) {
