@@ -4,6 +4,7 @@ import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
 import io.arimadb.benchmarks.kernel.KernelCommand;
 import io.arimadb.benchmarks.load.CopyBenchmark;
+import io.arimadb.benchmarks.overload.OverloadBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             AnalystsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
+            OverloadBenchmark.class,
             PeerBenchmark.class,
             KernelCommand.class
         })

@@ -22,6 +22,7 @@ public enum ErrorCode {
     READ_ONLY_SQL_TRANSACTION("25006", Category.USER),
     NO_ACTIVE_SQL_TRANSACTION("25P01", Category.USER),
     IN_FAILED_TRANSACTION("25P02", Category.USER),
+    IDLE_IN_TRANSACTION_TIMEOUT("25P03", Category.USER),
     UNDEFINED_PREPARED_STATEMENT("26000", Category.USER),
     INVALID_AUTHORIZATION_SPECIFICATION("28000", Category.USER),
     INVALID_PASSWORD("28P01", Category.USER),
@@ -49,6 +50,7 @@ public enum ErrorCode {
     OBJECT_NOT_IN_PREREQUISITE_STATE("55000", Category.USER),
     WORKER_DECOMMISSIONED("55R01", Category.USER),
     QUERY_CANCELED("57014", Category.USER),
+    ADMIN_SHUTDOWN("57P01", Category.USER),
 
     /** A commit was sent, and whether it took effect is not known. */
     OUTCOME_UNKNOWN("40003", Category.RESOURCE),

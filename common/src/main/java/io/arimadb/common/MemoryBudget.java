@@ -4,8 +4,9 @@ import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
@@ -26,7 +27,7 @@ public final class MemoryBudget {
     private final Condition released = lock.newCondition();
     private final Map<String, Long> bytesByUser = new HashMap<>();
     private final AtomicLong reservedBytes = new AtomicLong();
-    private final AtomicInteger waitingCount = new AtomicInteger();
+    private final Set<Reservation> waiters = ConcurrentHashMap.newKeySet();
 
     public MemoryBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -46,7 +47,7 @@ public final class MemoryBudget {
     }
 
     public int getWaitingCount() {
-        return waitingCount.get();
+        return waiters.size();
     }
 
     /** Returns the most that one user can hold, which is when no other holds anything. Larger work must be split. */
@@ -71,6 +72,9 @@ public final class MemoryBudget {
         private final String user;
         private final String purpose;
         private volatile long heldBytes;
+        private long requestedBytes;
+        private long deadlineNanos;
+        private long timeoutNanos;
 
         private Reservation(String user, String purpose) {
             this.user = user;
@@ -82,26 +86,30 @@ public final class MemoryBudget {
         }
 
         /**
-         * Waits until {@code byteCount} fits the user's share. Interruption cancels the wait.
+         * Waits until {@code byteCount} fits the user's share. Interruption cancels the wait. The timeout restarts whenever
+         * the user finishes work of the same purpose and a similar size, so a queue that advances refuses nothing.
          *
          * @throws ArimadbException {@code OUT_OF_MEMORY} after {@code timeout}, or {@code LIMIT_EXCEEDED} at once if it
          *     can never fit; the reservation is then unchanged
          */
         public void resize(long byteCount, Duration timeout) {
             lock.lock();
-            waitingCount.incrementAndGet();
             try {
-                long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
+                requestedBytes = byteCount;
+                timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+                deadlineNanos = System.nanoTime() + timeoutNanos;
                 while (!resizeWithin(byteCount, getShareBytes())) {
+                    long remainingNanos = deadlineNanos - System.nanoTime();
                     if (byteCount > getMaxShareBytes() || remainingNanos <= 0) {
                         throw createRefusal(byteCount);
                     }
-                    remainingNanos = released.awaitNanos(remainingNanos);
+                    waiters.add(this);
+                    var _ = released.awaitNanos(remainingNanos);
                 }
             } catch (InterruptedException e) {
                 throw Blocking.toCanceled(e);
             } finally {
-                waitingCount.decrementAndGet();
+                waiters.remove(this);
                 lock.unlock();
             }
         }
@@ -144,9 +152,16 @@ public final class MemoryBudget {
             bytesByUser.put(user, getUserBytes() + addedBytes);
             bytesByUser.remove(user, 0L);
             if (addedBytes < 0) {
+                waiters.forEach(waiter -> waiter.observeRelease(this, -addedBytes));
                 released.signalAll();
             }
             return true;
+        }
+
+        private void observeRelease(Reservation other, long releasedBytes) {
+            if (other.user.equals(user) && other.purpose.equals(purpose) && releasedBytes >= requestedBytes / 4) {
+                deadlineNanos = System.nanoTime() + timeoutNanos;
+            }
         }
 
         private ArimadbException createRefusal(long byteCount) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator;
 
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
@@ -29,6 +30,7 @@ import java.util.Optional;
 /** The composition root of a coordinator process. */
 public final class Coordinator implements AutoCloseable {
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
+    private final MemoryBudget memoryBudget = MemoryBudget.createForProcess();
     private final RaftCatalog catalog;
     private final HeartbeatMembership membership;
     private final ReplicatedTables tables;
@@ -47,7 +49,7 @@ public final class Coordinator implements AutoCloseable {
             services.add(new MembershipService(catalog, membership, workerDirectory));
             BlockClient blockClient = new BlockClient(workerDirectory, membership);
             BlockPlacement placement = new BlockPlacement(catalog, membership, workerDirectory.getScheduler());
-            tables = new ReplicatedTables(catalog, blockClient, placement);
+            tables = new ReplicatedTables(catalog, blockClient, placement, memoryBudget);
             closeActions.push(tables::close);
             maintenance = new Maintenance(catalog, membership, workerDirectory, placement, catalog::getCoordinators);
             catalog.addLeaderService(maintenance);
@@ -88,6 +90,10 @@ public final class Coordinator implements AutoCloseable {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public MemoryBudget getMemoryBudget() {
+        return memoryBudget;
     }
 
     public Membership getMembership() {

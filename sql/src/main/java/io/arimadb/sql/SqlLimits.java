@@ -2,6 +2,7 @@ package io.arimadb.sql;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import java.time.Duration;
 
 /** The limits on client input. */
 public final class SqlLimits {
@@ -22,6 +23,9 @@ public final class SqlLimits {
 
     /** The total message size of one session's prepared statements, and separately of its portals. */
     public static final int MAX_SESSION_OBJECT_BYTES = 32 << 20;
+
+    /** How long a statement waits for the memory budget while none of its user's similar work finishes. */
+    public static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
     private SqlLimits() {}
 

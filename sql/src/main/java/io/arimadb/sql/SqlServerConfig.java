@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param port the TCP port, or 0 for any free port
  * @param tlsFiles the server's certificate and key, which are required unless {@code bindHost} is a loopback address
- * @param maxConnectionCount the most authenticated connections
+ * @param maxConnectionCount the most authenticated connections, apart from a few that are reserved for administrators
  * @param authenticationTimeout the time from accepting a connection until it must have authenticated
  */
 public record SqlServerConfig(

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.sql.auth.ScramVerifier;
+import io.arimadb.sql.server.SqlServer;
 import io.arimadb.worker.Worker;
 import io.arimadb.worker.WorkerConfig;
 import java.io.IOException;
@@ -75,6 +76,17 @@ public final class EmbeddedCluster {
     /** Connects as the administrator. */
     public Connection connect() throws SQLException {
         return connect(getPort(), Map.of());
+    }
+
+    /** Connects as a user who is no administrator, and creates that user if necessary. */
+    public Connection connectAnalyst(int port, String name) throws SQLException {
+        if (coordinator.getCatalog().read().findUser(name).isEmpty()) {
+            try (Connection administrator = connect();
+                    var statement = administrator.createStatement()) {
+                statement.execute("CREATE USER %s PASSWORD '%s'".formatted(name, PASSWORD));
+            }
+        }
+        return connect(port, Map.of("user", name));
     }
 
     /** Connects with driver {@code properties}, which may override the administrator's credentials. */

@@ -19,7 +19,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,9 @@ public abstract class AbstractCatalog implements Catalog {
 
     /** Appends {@code record} at least once, and returns when the local state includes it. */
     protected abstract void appendRecord(CatalogRecord record);
+
+    /** Returns when this coordinator may append records, or throws. */
+    protected void waitUntilJoined() {}
 
     @Override
     public final int getCoordinatorId() {
@@ -71,7 +76,14 @@ public abstract class AbstractCatalog implements Catalog {
     }
 
     @Override
+    public final long executeOrResolve(CatalogCommand command, LongConsumer lateResultHandler) {
+        waitUntilJoined();
+        return executeRecord(createRecord(0, command), lateResultHandler);
+    }
+
+    @Override
     public long executeAsLeader(long epoch, CatalogCommand command) {
+        waitUntilJoined();
         return executeInSession(epoch, command);
     }
 
@@ -131,15 +143,48 @@ public abstract class AbstractCatalog implements Catalog {
 
     @CanIgnoreReturnValue
     protected final long executeInSession(long epoch, CatalogCommand command) {
-        CatalogRecord record = createRecord(epoch, command);
+        return executeRecord(createRecord(epoch, command), null);
+    }
+
+    private long executeRecord(CatalogRecord record, @Nullable LongConsumer lateResultHandler) {
         try {
             appendRecord(record);
-            CommandOutcome outcome =
-                    CatalogStateMachine.findOutcome(state, record).orElseThrow();
-            if (!outcome.getErrorCode().isEmpty()) {
-                throw new ArimadbException(ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
+        } catch (RuntimeException e) {
+            if (lateResultHandler != null
+                    && e instanceof ArimadbException failure
+                    && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+                Thread.startVirtualThread(() -> resolveOutcome(record, lateResultHandler));
+            } else {
+                pendingSequences.remove(record.getSequence());
             }
-            return outcome.getResult();
+            throw e;
+        }
+        CommandOutcome outcome = takeOutcome(record);
+        if (!outcome.getErrorCode().isEmpty()) {
+            throw new ArimadbException(ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
+        }
+        return outcome.getResult();
+    }
+
+    /** The sequence stays pending meanwhile, so the state keeps its outcome and applies no duplicate. */
+    private void resolveOutcome(CatalogRecord record, LongConsumer resultHandler) {
+        while (CatalogStateMachine.findOutcome(state, record).isEmpty()) {
+            try {
+                appendRecord(record);
+            } catch (ArimadbException e) {
+                LOGGER.debug("The outcome of command {} is still unknown: {}", record.getSequence(), e.getMessage());
+                Blocking.sleep(Duration.ofSeconds(1));
+            }
+        }
+        CommandOutcome outcome = takeOutcome(record);
+        if (outcome.getErrorCode().isEmpty()) {
+            resultHandler.accept(outcome.getResult());
+        }
+    }
+
+    private CommandOutcome takeOutcome(CatalogRecord record) {
+        try {
+            return CatalogStateMachine.findOutcome(state, record).orElseThrow();
         } finally {
             pendingSequences.remove(record.getSequence());
         }

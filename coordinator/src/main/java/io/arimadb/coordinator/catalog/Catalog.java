@@ -5,6 +5,7 @@ import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -31,6 +32,12 @@ public interface Catalog {
      */
     @CanIgnoreReturnValue
     long execute(CatalogCommand command);
+
+    /**
+     * As {@link #execute}, but after {@code OUTCOME_UNKNOWN} it keeps resending the command in the background. If the
+     * command then turns out to have succeeded, {@code lateResultHandler} receives its result.
+     */
+    long executeOrResolve(CatalogCommand command, LongConsumer lateResultHandler);
 
     /** As {@link #execute}, but fails with {@code UNAVAILABLE} and has no effect if {@code epoch} has ended. */
     @CanIgnoreReturnValue

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * pages are prefetched. The prefetch window grows with each block taken, which keeps a small LIMIT cheap.
  */
 final class BlockQueue implements AutoCloseable {
-    private static final int MAX_PREFETCH_COUNT = 64;
+    static final int MAX_PREFETCH_COUNT = 64;
 
     private final Iterator<BlockEntry> unstarted;
     private final Function<BlockEntry, BlockScan> scanFactory;

@@ -31,8 +31,12 @@ final class BlockScan implements AutoCloseable {
                 .setRange(BlockMessages.toMessage(reader.getRange()))
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);
         limit = scan.limit();
-        rowByteCount = Math.max(Long.BYTES * (scan.columnIndexes().size() + 1L), block.byteCount() / block.rowCount());
+        rowByteCount = estimateRowBytes(block, scan);
         startFetch(pageByteCount);
+    }
+
+    static long estimateRowBytes(BlockEntry block, ScanRequest scan) {
+        return Math.max(Long.BYTES * (scan.columnIndexes().size() + 1L), block.byteCount() / block.rowCount());
     }
 
     BlockEntry getBlock() {

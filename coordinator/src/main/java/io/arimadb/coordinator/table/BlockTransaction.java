@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -19,6 +20,7 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.block.BlockEncoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,8 +100,7 @@ final class BlockTransaction implements Transaction {
                 .filter(statement ->
                         !statement.hasDelete() || keys.overlaps(BlockMessages.fromMessage(statement.getDelete())))
                 .toList();
-        try (SnapshotView view =
-                new SnapshotView(catalog, catalog.read().previewStatements(user, relevantStatements), client)) {
+        try (SnapshotView view = createView(catalog.read().previewStatements(user, relevantStatements))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
             keys.ranges().forEach(range -> statements.add(TableStatements.deleteRange(pending.table, range)));
             return storedRowCount + pending.deleteBufferedRows(keys);
@@ -143,7 +144,7 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized ReadView openView() {
         pendingByTable.values().forEach(PendingRows::flush);
-        ReadView view = new SnapshotView(catalog, previewStatements(), client);
+        ReadView view = createView(previewStatements());
         if (transactionId != null) {
             tables.getRegistrar().flushBlocks(transactionId);
         }
@@ -166,11 +167,16 @@ final class BlockTransaction implements Transaction {
     /** If a commit's outcome is unknown, the log orders it against the abort, so exactly one of them takes effect. */
     @Override
     public synchronized void abort() {
+        pendingByTable.values().forEach(pending -> pending.reservation.close());
         if (!isClosed && transactionId != null) {
             pendingByTable.values().forEach(pending -> pending.writes.forEach(write -> write.cancel(true)));
             LoggedTransactions.abortInBackground(catalog, transactionId);
         }
         isClosed = true;
+    }
+
+    private SnapshotView createView(CatalogState state) {
+        return new SnapshotView(catalog, state, client, () -> tables.getBudget().openReservation(user, "a table scan"));
     }
 
     private CatalogState previewStatements() {
@@ -205,9 +211,16 @@ final class BlockTransaction implements Transaction {
         /** Rows are appended in slices, so that a block of wide rows ends near its target size. */
         private static final int SLICE_BYTES = 1 << 20;
 
+        /** A buffer of this size waits for memory. A larger one is written as a block instead. */
+        private static final long MIN_BUFFER_BYTES = 2 * SLICE_BYTES;
+
+        private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+
         final TableSnapshot table;
         final RowBatch.Builder buffer;
         final List<Future<WrittenBlock>> writes = new ArrayList<>();
+
+        MemoryBudget.Reservation reservation = openReservation();
 
         PendingRows(TableSnapshot table) {
             this.table = table;
@@ -220,6 +233,7 @@ final class BlockTransaction implements Transaction {
                 int count = (int) Math.min(
                         sliceRowCount,
                         Math.min(rows.getRowCount() - offset, BlockEncoder.MAX_ROW_COUNT - buffer.getRowCount()));
+                reserveBuffer(rows.getByteSize() * count / rows.getRowCount());
                 buffer.appendRows(rows, offset, count);
                 offset += count;
                 if (buffer.getRowCount() == BlockEncoder.MAX_ROW_COUNT
@@ -259,10 +273,29 @@ final class BlockTransaction implements Transaction {
             return writes.isEmpty() && buffer.getRowCount() == 0;
         }
 
+        private MemoryBudget.Reservation openReservation() {
+            return tables.getBudget().openReservation(user, "a write buffer");
+        }
+
+        /** Reserves twice the size of the rows, because a column's array doubles when it grows. */
+        private void reserveBuffer(long addedBytes) {
+            long byteCount = 2 * (buffer.getByteSize() + addedBytes);
+            if (byteCount <= reservation.getByteCount() || reservation.tryResize(byteCount)) {
+                return;
+            }
+            if (buffer.getByteSize() >= MIN_BUFFER_BYTES) {
+                cutBlock();
+            }
+            reservation.resize(2 * (buffer.getByteSize() + addedBytes), MEMORY_TIMEOUT);
+        }
+
         private void cutBlock() {
             writes.stream().filter(Future::isDone).forEach(Blocking::await);
             if (buffer.getRowCount() > 0) {
-                writes.add(tables.startWrite(createBlockId(), buffer.build(), table));
+                writes.add(tables.startWrite(createBlockId(), buffer.build(), table, reservation));
+                reservation = openReservation();
+            } else {
+                reservation.close();
             }
         }
     }

@@ -14,14 +14,14 @@ import org.slf4j.LoggerFactory;
 /** Opens and aborts transactions in the catalog. One that stays open holds back garbage collection. */
 public final class LoggedTransactions {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoggedTransactions.class);
-    private static final int MAX_ABORT_COUNT = 100;
 
     private LoggedTransactions() {}
 
-    /** If the caller is interrupted, the transaction is aborted as soon as its id is known. */
+    /** If the caller is interrupted or the outcome is unknown, the transaction is aborted as soon as its id is known. */
     public static long begin(Catalog catalog, CatalogCommand beginCommand) {
-        CompletableFuture<Long> id =
-                CompletableFuture.supplyAsync(() -> catalog.execute(beginCommand), Thread::startVirtualThread);
+        CompletableFuture<Long> id = CompletableFuture.supplyAsync(
+                () -> catalog.executeOrResolve(beginCommand, lateId -> abortInBackground(catalog, lateId)),
+                Thread::startVirtualThread);
         try {
             return Blocking.await(id);
         } catch (ArimadbException e) {
@@ -36,9 +36,10 @@ public final class LoggedTransactions {
         }
     }
 
+    /** Retries for as long as an outage lasts, since nothing else would close the transaction. */
     public static void abortInBackground(Catalog catalog, long transactionId) {
         Thread.startVirtualThread(() -> {
-            for (int abortCount = 0; abortCount < MAX_ABORT_COUNT; abortCount++) {
+            while (true) {
                 try {
                     catalog.execute(CatalogCommands.abortTransaction(transactionId));
                     return;
@@ -47,7 +48,6 @@ public final class LoggedTransactions {
                     Blocking.sleep(Duration.ofSeconds(1));
                 }
             }
-            LOGGER.warn("Transaction {} stays open until this coordinator restarts", transactionId);
         });
     }
 }

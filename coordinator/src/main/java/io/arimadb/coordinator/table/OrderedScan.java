@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * in the merge share one memory budget. A rank is a key, complemented in a descending scan, so ranks always ascend.
  */
 final class OrderedScan implements RowCursor {
-    /** For the current pages of all blocks. Their prefetched pages take as much again. */
-    private static final int BUFFER_BYTES = 48 << 20;
+    /** For the current pages of all blocks, and as much again for their prefetched pages. */
+    private static final int MAX_MEMORY_BYTES = 96 << 20;
 
     private static final int FIRST_PAGE_BYTES = 4 << 10;
     private static final int PAGE_GROWTH_FACTOR = 4;
@@ -33,9 +33,12 @@ final class OrderedScan implements RowCursor {
     private final RowBatch.Builder output;
     private final BlockQueue unreachedBlocks;
     private final PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(head -> head.rank));
+    private final ScanMemory memory;
+    private final int bufferBytes;
     private long remainingLimit;
 
-    OrderedScan(TableReader reader, ScanRequest request) {
+    OrderedScan(TableReader reader, ScanRequest request, ScanMemory memory) {
+        this.memory = memory;
         range = request.range();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
         keyColumnIndex = request.columnIndexes().size();
@@ -45,6 +48,7 @@ final class OrderedScan implements RowCursor {
         columnIndexes.add(schema.timeColumnIndex());
         output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
         var pageRequest = new ScanRequest(request.tableName(), columnIndexes, range, request.order(), request.limit());
+        bufferBytes = MAX_MEMORY_BYTES / 2 / memory.reserveBuffers(MAX_MEMORY_BYTES);
         unreachedBlocks = new BlockQueue(
                 ImmutableList.sortedCopyOf(Comparator.comparingLong(this::getFirstRank), reader.listBlocks()),
                 block -> new BlockScan(reader, block, pageRequest, FIRST_PAGE_BYTES));
@@ -69,6 +73,7 @@ final class OrderedScan implements RowCursor {
     public void close() {
         heads.forEach(head -> head.scan.close());
         unreachedBlocks.close();
+        memory.close();
     }
 
     /** Adds every block that could hold the next row, and returns whether there is a next row. */
@@ -98,7 +103,7 @@ final class OrderedScan implements RowCursor {
     }
 
     private void addNextPage(BlockScan scan, int pageByteCount) {
-        int nextByteCount = Math.min(PAGE_GROWTH_FACTOR * pageByteCount, BUFFER_BYTES / (heads.size() + 1));
+        int nextByteCount = Math.min(PAGE_GROWTH_FACTOR * pageByteCount, bufferBytes / (heads.size() + 1));
         RowBatch page = scan.readPage(nextByteCount);
         if (page != null) {
             heads.add(new Head(scan, nextByteCount, page, 0, getRank(page, 0)));

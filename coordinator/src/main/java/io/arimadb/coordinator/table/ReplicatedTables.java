@@ -3,6 +3,7 @@ package io.arimadb.coordinator.table;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.block.BlockMessages;
@@ -26,6 +27,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private final Catalog catalog;
     private final BlockClient client;
     private final BlockPlacement placement;
+    private final MemoryBudget budget;
     private final BlockRegistrar registrar;
     private final FairExecutor encoder =
             new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
@@ -35,7 +37,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
             Math.clamp(encoder.getThreadCount(), 3, 64) * MAX_WRITE_BYTES_PER_CORE);
     private final Semaphore writeBudget = new Semaphore(writeBudgetBytes, true);
 
-    public ReplicatedTables(Catalog catalog, BlockClient client, BlockPlacement placement) {
+    public ReplicatedTables(Catalog catalog, BlockClient client, BlockPlacement placement, MemoryBudget budget) {
+        this.budget = budget;
         this.catalog = catalog;
         this.client = client;
         this.placement = placement;
@@ -53,12 +56,18 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         encoder.close();
     }
 
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
     BlockRegistrar getRegistrar() {
         return registrar;
     }
 
-    /** Sorts, encodes and replicates {@code rows} in the background. Blocks while too many bytes are in flight. */
-    Future<WrittenBlock> startWrite(BlockId id, RowBatch rows, TableSnapshot table) {
+    /** Sorts, encodes and replicates {@code rows} in the background. Blocks while too many bytes are in flight.
+     * The write closes {@code reservation} when it ends. */
+    Future<WrittenBlock> startWrite(
+            BlockId id, RowBatch rows, TableSnapshot table, MemoryBudget.Reservation reservation) {
         int keyColumnIndex = table.schema().timeColumnIndex();
         int byteCount = (int) Math.min(rows.getByteSize(), writeBudgetBytes);
         Blocking.acquire(writeBudget, byteCount);
@@ -75,6 +84,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         });
         Thread.startVirtualThread(() -> {
             write.run();
+            reservation.close();
             writeBudget.release(byteCount);
         });
         return write;

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -8,6 +9,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Reads the tables of one catalog state. */
 final class SnapshotView implements ReadView {
@@ -16,8 +18,14 @@ final class SnapshotView implements ReadView {
     private final CatalogState state;
     private final BlockClient client;
     private final SnapshotPins pins;
+    private final Supplier<MemoryBudget.Reservation> scanReservations;
 
-    SnapshotView(Catalog catalog, CatalogState state, BlockClient client) {
+    SnapshotView(
+            Catalog catalog,
+            CatalogState state,
+            BlockClient client,
+            Supplier<MemoryBudget.Reservation> scanReservations) {
+        this.scanReservations = scanReservations;
         this.catalog = catalog;
         this.state = state;
         this.client = client;
@@ -42,9 +50,10 @@ final class SnapshotView implements ReadView {
     @Override
     public RowCursor scanRows(ScanRequest request) {
         TableReader reader = openReader(request.tableName(), KeyRangeSet.of(request.range()));
+        ScanMemory memory = new ScanMemory(scanReservations.get(), reader, request);
         return request.order() == ScanRequest.RowOrder.UNORDERED
-                ? new UnorderedScan(reader, request)
-                : new OrderedScan(reader, request);
+                ? new UnorderedScan(reader, request, memory)
+                : new OrderedScan(reader, request, memory);
     }
 
     @Override

@@ -9,18 +9,26 @@ final class UnorderedScan implements RowCursor {
     private static final int FIRST_PAGE_BYTES = 256 << 10;
     private static final int PAGE_BYTES = 4 << 20;
 
+    /** The prefetched first pages, the current page, and the next one both encoded and decoded. */
+    private static final int MAX_MEMORY_BYTES = BlockQueue.MAX_PREFETCH_COUNT * FIRST_PAGE_BYTES + 3 * PAGE_BYTES;
+
     private final BlockQueue blocks;
+    private final ScanMemory memory;
+    private final int pageDivisor;
     private long remainingLimit;
 
-    UnorderedScan(TableReader reader, ScanRequest request) {
-        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request, FIRST_PAGE_BYTES));
+    UnorderedScan(TableReader reader, ScanRequest request, ScanMemory memory) {
+        this.memory = memory;
+        pageDivisor = memory.reserveBuffers(MAX_MEMORY_BYTES);
+        blocks = new BlockQueue(
+                reader.listBlocks(), block -> new BlockScan(reader, block, request, FIRST_PAGE_BYTES / pageDivisor));
         remainingLimit = request.limit();
     }
 
     @Override
     public @Nullable RowBatch readBatch() {
         for (BlockScan scan = blocks.peek(); scan != null && remainingLimit > 0; scan = blocks.peek()) {
-            RowBatch rows = scan.readPage(PAGE_BYTES);
+            RowBatch rows = scan.readPage(PAGE_BYTES / pageDivisor);
             if (rows != null) {
                 int rowCount = (int) Math.min(remainingLimit, rows.getRowCount());
                 remainingLimit -= rowCount;
@@ -36,5 +44,6 @@ final class UnorderedScan implements RowCursor {
     @Override
     public void close() {
         blocks.close();
+        memory.close();
     }
 }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.raft.PausableLink;
@@ -43,6 +44,7 @@ public final class InProcessCluster implements AutoCloseable {
     public final BlockClient client;
     public final BlockPlacement placement;
     public final ReplicatedTables tables;
+    public final MemoryBudget budget = new MemoryBudget(512 << 20);
 
     private final Path directory;
     private final RpcChannels channels = new RpcChannels(null);
@@ -58,7 +60,7 @@ public final class InProcessCluster implements AutoCloseable {
         membership = new HeartbeatMembership(catalog);
         client = new BlockClient(new WorkerDirectory(channels), membership);
         placement = new BlockPlacement(catalog, membership, client.getScheduler());
-        tables = new ReplicatedTables(catalog, client, placement);
+        tables = new ReplicatedTables(catalog, client, placement, budget);
         server =
                 RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));
         for (int i = 0; i < workerCount; i++) {

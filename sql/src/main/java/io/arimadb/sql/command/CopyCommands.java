@@ -2,6 +2,7 @@ package io.arimadb.sql.command;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
@@ -20,7 +21,8 @@ import io.arimadb.storage.RowBatch;
 import java.util.List;
 
 /** Runs COPY. */
-public record CopyCommands(QueryEngine engine, QueryContext context, ClientChannel channel, FairExecutor executor) {
+public record CopyCommands(
+        QueryEngine engine, QueryContext context, ClientChannel channel, FairExecutor executor, MemoryBudget budget) {
     public String copyIn(Statement.CopyIn copy) {
         Transaction transaction = context.getTransaction();
         ColumnSelection selection =
@@ -32,9 +34,12 @@ public record CopyCommands(QueryEngine engine, QueryContext context, ClientChann
                 context.getTimeZone(),
                 executor,
                 rows -> transaction.append(copy.tableName(), rows));
-        return "COPY "
-                + loader.loadRows(channel.startCopyIn(
-                        copy.options().isBinary(), selection.columnIndexes().size()));
+        try (var reservation = budget.openReservation(context.getUser(), "COPY FROM")) {
+            loader.reserveBuffers(reservation);
+            return "COPY "
+                    + loader.loadRows(channel.startCopyIn(
+                            copy.options().isBinary(), selection.columnIndexes().size()));
+        }
     }
 
     /** Sends the rows in storage order, without the query engine. */

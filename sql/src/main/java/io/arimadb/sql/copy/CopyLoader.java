@@ -6,6 +6,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.protocol.CopyInput;
 import io.arimadb.storage.RowBatch;
@@ -21,6 +22,9 @@ public final class CopyLoader {
     private static final int BUFFER_BYTES = 256 << 10;
     private static final int PENDING_BUFFERS_PER_THREAD = 2;
 
+    /** A buffer and its parsed rows, at up to 8 bytes for every 2 of input. */
+    private static final long HEAP_BYTES_PER_BUFFER = 5L * BUFFER_BYTES;
+
     private final String tableName;
     private final ColumnSelection selection;
     private final CopyOptions options;
@@ -28,6 +32,7 @@ public final class CopyLoader {
     private final Consumer<RowBatch> rowConsumer;
     private final FairExecutor executor;
     private final Queue<Future<CopyReader.Result>> pendingResults = new ArrayDeque<>();
+    private int maxPendingBufferCount;
     private long lineCount;
     private long rowCount;
     private boolean hasEndMarker;
@@ -44,7 +49,16 @@ public final class CopyLoader {
         this.options = options;
         this.timeZone = timeZone;
         this.executor = executor;
+        this.maxPendingBufferCount = PENDING_BUFFERS_PER_THREAD * executor.getThreadCount();
         this.rowConsumer = rowConsumer;
+    }
+
+    /** Reserves the buffers of {@link #loadRows}, which parses one at a time if memory is short. */
+    public void reserveBuffers(MemoryBudget.Reservation reservation) {
+        if (!reservation.tryResize((maxPendingBufferCount + 1) * HEAP_BYTES_PER_BUFFER)) {
+            maxPendingBufferCount = 1;
+            reservation.resize(2 * HEAP_BYTES_PER_BUFFER, SqlLimits.MEMORY_TIMEOUT);
+        }
     }
 
     /** Reads {@code input} to its end and returns the row count. An error names the first bad line. */
@@ -108,7 +122,7 @@ public final class CopyLoader {
     private void parseBuffer(byte[] bytes, int length, boolean isFirstBuffer) {
         pendingResults.add(
                 executor.submit(this, () -> createReader(bytes, length).readBuffer(isFirstBuffer)));
-        consumeResults(PENDING_BUFFERS_PER_THREAD * executor.getThreadCount());
+        consumeResults(maxPendingBufferCount);
     }
 
     private void consumeResults(int maxPendingCount) {

@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.token.BackslashEscapes;
+import io.arimadb.sql.type.BackslashEscapes;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.arimadb.sql.copy;
 
-import io.arimadb.sql.token.BackslashEscapes;
+import io.arimadb.sql.type.BackslashEscapes;
 import java.time.ZoneId;
 
 /** Parses COPY's text format, in which a backslash escapes the next character. */

@@ -1,14 +1,11 @@
 package io.arimadb.sql.pgcatalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.query.duckdb.ScanSource;
-import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.view.Views;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +14,7 @@ import java.util.regex.Pattern;
 
 /**
  * PostgreSQL's system catalogs and system information functions. They are DuckDB
- * views and macros, defined by the SQL resources of this package over {@link BaseViews}.
+ * views and macros, defined by the SQL resources of this package over the base views.
  */
 public final class PgCatalog {
     /** Precedes PostgreSQL's name in the name of each macro. */
@@ -57,14 +54,6 @@ public final class PgCatalog {
             throw new ArimadbException(
                     ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists as a system view".formatted(name));
         }
-    }
-
-    public static View<?> getBaseView(String name) {
-        return requireNonNull(BaseViews.VIEWS_BY_NAME.get(name), name);
-    }
-
-    public static ScanSource describeBaseView(String name) {
-        return ScanSource.createEmpty(getBaseView(name).rowType().getColumns());
     }
 
     private static ImmutableSet<String> findNames(String script, String pattern) {

@@ -33,6 +33,11 @@ public final class MessageReader {
         return (char) Byte.toUnsignedInt(header[0]);
     }
 
+    /** Returns the size of the current payload, less what has been read of it. */
+    public int getUnreadByteCount() {
+        return unreadByteCount;
+    }
+
     private void readHeader(int firstIndex) {
         try {
             input.skipNBytes(unreadByteCount);

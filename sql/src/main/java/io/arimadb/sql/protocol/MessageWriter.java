@@ -19,6 +19,8 @@ public final class MessageWriter {
     /** The end of the last complete message, and the start of the current one. */
     private int completeByteCount;
 
+    private volatile boolean isSending;
+
     public MessageWriter(OutputStream output) {
         this.output = output;
     }
@@ -81,12 +83,20 @@ public final class MessageWriter {
         }
     }
 
+    /** Returns whether a flush is in progress. Any thread may call this. */
+    public boolean isSending() {
+        return isSending;
+    }
+
     /** Sends the complete messages. */
     public void flush() {
         try {
+            isSending = true;
             output.write(buffer.array(), 0, completeByteCount);
         } catch (IOException e) {
             throw new ConnectionException(e);
+        } finally {
+            isSending = false;
         }
         completeByteCount = 0;
         buffer = buffer.capacity() > 2 * BUFFER_BYTES ? ByteBuffer.allocate(BUFFER_BYTES) : buffer.clear();

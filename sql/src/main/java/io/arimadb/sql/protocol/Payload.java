@@ -30,6 +30,10 @@ public final class Payload {
         return readBytes(Integer.BYTES).getInt();
     }
 
+    public long readLong() {
+        return readBytes(Long.BYTES).getLong();
+    }
+
     /** Reads a zero-terminated string. */
     public String readString() {
         int start = buffer.position();
@@ -62,7 +66,7 @@ public final class Payload {
         return TextValues.decodeUtf8(value.array(), value.arrayOffset(), value.arrayOffset() + value.limit());
     }
 
-    private ByteBuffer readBytes(int count) {
+    public ByteBuffer readBytes(int count) {
         checkFormat(count >= 0 && count <= buffer.remaining(), "a field extends past the end");
         ByteBuffer bytes = buffer.slice(buffer.position(), count);
         buffer.position(buffer.position() + count);

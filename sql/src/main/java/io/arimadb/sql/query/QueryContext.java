@@ -20,6 +20,8 @@ public interface QueryContext {
     /** Returns the run-time parameters that SHOW ALL lists, by name. */
     Map<String, String> getSettings();
 
+    SessionControl getSessionControl();
+
     /** Sends a NOTICE to the client immediately. */
     void sendNotice(String message);
 

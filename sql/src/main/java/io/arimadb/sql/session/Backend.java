@@ -1,6 +1,7 @@
 package io.arimadb.sql.session;
 
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.table.TableService;
 import io.arimadb.sql.query.QueryEngine;
@@ -12,6 +13,7 @@ public record Backend(
         Catalog catalog,
         TableService tables,
         QueryEngine engine,
+        MemoryBudget budget,
         ScheduledExecutorService timer,
         FairExecutor copyExecutor)
         implements AutoCloseable {
@@ -19,13 +21,13 @@ public record Backend(
     private static final int MAX_COPY_THREAD_COUNT = 12;
 
     /** Takes ownership of {@code engine}. */
-    public static Backend create(Catalog catalog, TableService tables, QueryEngine engine) {
+    public static Backend create(Catalog catalog, TableService tables, QueryEngine engine, MemoryBudget budget) {
         ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("sql-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
         int copyThreadCount =
                 Math.min(MAX_COPY_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-        return new Backend(catalog, tables, engine, timer, new FairExecutor("sql-copy", copyThreadCount));
+        return new Backend(catalog, tables, engine, budget, timer, new FairExecutor("sql-copy", copyThreadCount));
     }
 
     @Override

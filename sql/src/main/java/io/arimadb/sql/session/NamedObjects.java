@@ -2,16 +2,19 @@ package io.arimadb.sql.session;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.type.TextValues;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements or portals, within limits. A new unnamed object replaces the previous one. */
 public final class NamedObjects<T> {
+
     private record Entry<T>(T value, int byteCount) {}
 
     private final Map<String, Entry<T>> entries = new HashMap<>();
@@ -19,9 +22,19 @@ public final class NamedObjects<T> {
     private final ErrorCode duplicateCode;
     private final ErrorCode undefinedCode;
     private final Consumer<T> closer;
+    private final MemoryBudget.Reservation reservation;
+    private final int heapBytesPerByte;
     private long totalByteCount;
 
-    NamedObjects(String kind, ErrorCode duplicateCode, ErrorCode undefinedCode, Consumer<T> closer) {
+    NamedObjects(
+            String kind,
+            ErrorCode duplicateCode,
+            ErrorCode undefinedCode,
+            Consumer<T> closer,
+            MemoryBudget.Reservation reservation,
+            int heapBytesPerByte) {
+        this.heapBytesPerByte = heapBytesPerByte;
+        this.reservation = reservation;
         this.kind = kind;
         this.duplicateCode = duplicateCode;
         this.undefinedCode = undefinedCode;
@@ -43,6 +56,7 @@ public final class NamedObjects<T> {
                     totalByteCount + byteCount,
                     SqlLimits.MAX_SESSION_OBJECT_BYTES);
         }
+        reserveBytes(byteCount);
         entries.put(name, new Entry<>(value, byteCount));
         totalByteCount += byteCount;
     }
@@ -61,6 +75,7 @@ public final class NamedObjects<T> {
         Entry<T> entry = entries.remove(name);
         if (entry != null) {
             totalByteCount -= entry.byteCount();
+            reserveBytes(-entry.byteCount());
             closer.accept(entry.value());
         }
     }
@@ -72,6 +87,21 @@ public final class NamedObjects<T> {
         } else {
             var _ = get(name);
             remove(name);
+        }
+    }
+
+    void removeIf(String name, Predicate<T> condition) {
+        Entry<T> entry = entries.get(name);
+        if (entry != null && condition.test(entry.value())) {
+            remove(name);
+        }
+    }
+
+    /** Small objects are bounded by their number, and must not wait. */
+    private void reserveBytes(int addedByteCount) {
+        if (Math.abs(addedByteCount) > StatementMemory.SMALL_BYTES) {
+            reservation.resize(
+                    reservation.getByteCount() + (long) addedByteCount * heapBytesPerByte, SqlLimits.MEMORY_TIMEOUT);
         }
     }
 

@@ -22,7 +22,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         QueryEngine engine = backend.engine();
         TableCommands tables = new TableCommands(engine, session);
         InsertCommands inserts = new InsertCommands(engine, session);
-        CopyCommands copies = new CopyCommands(engine, session, channel, backend.copyExecutor());
+        CopyCommands copies = new CopyCommands(engine, session, channel, backend.copyExecutor(), backend.budget());
         return switch (statement) {
             case Statement.Query query -> planQuery(query, declaredTypes);
             case Statement.SessionStatement command ->

@@ -34,6 +34,15 @@ public final class Portal {
         return binaryColumns.get(columnIndex);
     }
 
+    public String getDisplayText() {
+        return prepared.displayText();
+    }
+
+    /** Returns whether the portal has run, and has no rows to be fetched. */
+    boolean isCompletedCommand() {
+        return result != null && result.rows() == null;
+    }
+
     Statement getStatement() {
         return prepared.statement();
     }

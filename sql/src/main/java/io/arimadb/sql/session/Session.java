@@ -10,6 +10,7 @@ import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.protocol.Severity;
 import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.SessionControl;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.type.PgType;
 import java.time.Instant;
@@ -33,29 +34,47 @@ public final class Session implements QueryContext, AutoCloseable {
     private static final String SUCCESS_SQL_STATE = "00000";
     private static final String WARNING_SQL_STATE = "01000";
 
+    /** A prepared statement keeps its text. A portal keeps its parameter values and its syntax tree. */
+    private static final int HEAP_BYTES_PER_TEXT_BYTE = 2;
+
+    private static final int HEAP_BYTES_PER_PORTAL_BYTE = 8;
+
     private final Backend backend;
     private final ClientChannel channel;
     private final String user;
     private final Settings settings;
-    private final NamedObjects<PreparedStatement> preparedStatements = new NamedObjects<>(
-            "prepared statement",
-            ErrorCode.DUPLICATE_PREPARED_STATEMENT,
-            ErrorCode.UNDEFINED_PREPARED_STATEMENT,
-            _ -> {});
-    private final NamedObjects<Portal> portals =
-            new NamedObjects<>("portal", ErrorCode.DUPLICATE_CURSOR, ErrorCode.UNDEFINED_CURSOR, Portal::close);
+    private final SessionControl control;
+    private final StatementMemory statementMemory;
+    private final NamedObjects<StoredStatement> preparedStatements;
+    private final NamedObjects<Portal> portals;
     private TransactionStatus status = TransactionStatus.IDLE;
     private @Nullable Transaction transaction;
     private @Nullable Instant transactionStartTime;
 
-    public Session(Backend backend, ClientChannel channel, String user, Settings settings) {
+    public Session(Backend backend, ClientChannel channel, String user, Settings settings, SessionControl control) {
         this.backend = backend;
         this.channel = channel;
         this.user = user;
         this.settings = settings;
+        this.control = control;
+        statementMemory = new StatementMemory(backend.budget(), user);
+        preparedStatements = new NamedObjects<>(
+                "prepared statement",
+                ErrorCode.DUPLICATE_PREPARED_STATEMENT,
+                ErrorCode.UNDEFINED_PREPARED_STATEMENT,
+                _ -> {},
+                backend.budget().openReservation(user, "keeping prepared statements"),
+                HEAP_BYTES_PER_TEXT_BYTE);
+        portals = new NamedObjects<>(
+                "portal",
+                ErrorCode.DUPLICATE_CURSOR,
+                ErrorCode.UNDEFINED_CURSOR,
+                Portal::close,
+                backend.budget().openReservation(user, "keeping portals"),
+                HEAP_BYTES_PER_PORTAL_BYTE);
     }
 
-    public NamedObjects<PreparedStatement> getPreparedStatements() {
+    public NamedObjects<StoredStatement> getPreparedStatements() {
         return preparedStatements;
     }
 
@@ -66,6 +85,24 @@ public final class Session implements QueryContext, AutoCloseable {
 
     public TransactionStatus getStatus() {
         return status;
+    }
+
+    public StatementMemory getStatementMemory() {
+        return statementMemory;
+    }
+
+    /** Drops the syntax tree of the last statement, which an open transaction would otherwise keep. */
+    public void releaseStatementMemory() {
+        portals.removeIf("", Portal::isCompletedCommand);
+        statementMemory.close();
+    }
+
+    public PreparedStatement prepareStatement(String sql, Statement statement, List<PgType> declaredTypes) {
+        return new PreparedStatement(
+                statement,
+                planStatement(statement, declaredTypes),
+                sql.length(),
+                PreparedStatement.formatDisplayText(sql, List.of(statement)));
     }
 
     public Plan planStatement(Statement statement, List<PgType> declaredTypes) {
@@ -180,6 +217,11 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     @Override
+    public SessionControl getSessionControl() {
+        return control;
+    }
+
+    @Override
     public void sendNotice(String message) {
         sendReport(Severity.NOTICE, SUCCESS_SQL_STATE, message);
     }
@@ -197,6 +239,8 @@ public final class Session implements QueryContext, AutoCloseable {
 
     @Override
     public void close() {
+        statementMemory.close();
+        preparedStatements.clear();
         endTransaction(false);
     }
 }

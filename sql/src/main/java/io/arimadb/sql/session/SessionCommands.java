@@ -90,8 +90,7 @@ record SessionCommands(Session session, Settings settings) {
 
     private Plan planDeclare(Statement.DeclareCursor declare, List<PgType> declaredTypes) {
         Statement.Query query = declare.query();
-        PreparedStatement prepared = new PreparedStatement(
-                query, session.planStatement(query, declaredTypes), query.sql().length());
+        PreparedStatement prepared = session.prepareStatement(query.sql(), query, declaredTypes);
         return new Plan(prepared.plan().parameterTypes(), null, parameters -> {
             if (session.getStatus() != TransactionStatus.IN_BLOCK) {
                 throw new ArimadbException(

@@ -18,6 +18,7 @@ enum Setting {
             "client_min_messages", "notice", SettingValues.allowChoices("debug", "log", "notice", "warning", "error")),
     DATE_STYLE("DateStyle", "ISO, MDY", SettingValues::normalizeDateStyle),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
+    IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "1h", SettingValues::normalizeDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),
     TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", SettingValues::normalizeBoolean),
@@ -34,7 +35,7 @@ enum Setting {
     // These have one possible value.
     BYTEA_OUTPUT("bytea_output", "hex"),
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed"),
-    IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0"),
+
     IN_HOT_STANDBY("in_hot_standby", "off"),
     INTEGER_DATETIMES("integer_datetimes", "on"),
     INTERVAL_STYLE("IntervalStyle", "postgres"),

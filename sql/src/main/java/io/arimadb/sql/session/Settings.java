@@ -84,6 +84,15 @@ public final class Settings {
         return SettingValues.parseDuration(getValue(Setting.STATEMENT_TIMEOUT));
     }
 
+    /** Returns zero if there is no timeout. */
+    public Duration getIdleTransactionTimeout() {
+        return SettingValues.parseDuration(getValue(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
+    }
+
+    public String getApplicationName() {
+        return getValue(Setting.APPLICATION_NAME);
+    }
+
     Severity getMinimumSeverity() {
         return switch (getValue(Setting.CLIENT_MIN_MESSAGES)) {
             case "error" -> Severity.ERROR;

@@ -9,6 +9,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.token.Token.Kind;
+import io.arimadb.sql.type.BackslashEscapes;
 import io.arimadb.sql.type.TextValues;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
-import io.arimadb.sql.token.BackslashEscapes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.UUID;

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.arimadb.coordinator.fit.FitFilter;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.IterationRow;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The registry of system views. */
 public final class Views {
@@ -23,7 +25,7 @@ public final class Views {
     private static final View<FitRow> FITS = new View<>(
             "arima_fits",
             FitColumns.ROW_TYPE,
-            FIT_KEYS,
+            Sets.union(FIT_KEYS, Set.of("status")),
             (scope, keys) -> scope.getFits().listFits(toFilter(keys)));
 
     private static final View<IterationRow> ITERATIONS = new View<>(
@@ -71,7 +73,8 @@ public final class Views {
         return Optional.ofNullable(VIEWS_BY_NAME.get(name));
     }
 
-    private static FitFilter toFilter(Map<String, Long> keys) {
-        return new FitFilter(keys.get("fit_id"), keys.get("search_id"));
+    private static FitFilter toFilter(Map<String, Object> keys) {
+        return new FitFilter(
+                (Long) keys.get("fit_id"), (Long) keys.get("search_id"), "running".equals(keys.get("status")));
     }
 }

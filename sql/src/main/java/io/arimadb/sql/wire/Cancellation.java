@@ -13,15 +13,24 @@ import org.jspecify.annotations.Nullable;
  * and {@link #finishStatement}, so an interrupt never reaches a rollback or a later statement.
  */
 final class Cancellation {
+    private static final Duration OVERDUE_INTERVAL = Duration.ofSeconds(5);
+
     private final Thread sessionThread = Thread.currentThread();
     private final ScheduledExecutorService timer;
+    private final Runnable overdueAction;
     private long statementNumber;
     private boolean isRunning;
     private @Nullable Future<?> timeoutTask;
+    private @Nullable Future<?> overdueTask;
     private @Nullable String reason;
 
-    /** Must be called on the session's thread. */
-    Cancellation(ScheduledExecutorService timer) {
+    /**
+     * Must be called on the session's thread.
+     *
+     * @param overdueAction runs at intervals while a canceled statement continues, as one that is blocked on its socket does
+     */
+    Cancellation(ScheduledExecutorService timer, Runnable overdueAction) {
+        this.overdueAction = overdueAction;
         this.timer = timer;
     }
 
@@ -40,6 +49,10 @@ final class Cancellation {
     synchronized Optional<String> finishStatement() {
         stopTimeout();
         isRunning = false;
+        if (overdueTask != null) {
+            overdueTask.cancel(false);
+            overdueTask = null;
+        }
         var _ = Thread.interrupted();
         Optional<String> result = Optional.ofNullable(reason);
         reason = null;
@@ -50,6 +63,10 @@ final class Cancellation {
         if (isRunning) {
             reason = cancelReason;
             sessionThread.interrupt();
+            if (overdueTask == null) {
+                overdueTask = timer.scheduleWithFixedDelay(
+                        overdueAction, OVERDUE_INTERVAL.toMillis(), OVERDUE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            }
         }
     }
 

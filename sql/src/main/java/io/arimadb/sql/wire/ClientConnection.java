@@ -139,9 +139,10 @@ final class ClientConnection {
     }
 
     private void runSession(User user, Settings settings) {
-        Cancellation cancellation = new Cancellation(backend.timer());
-        SessionRegistry.CancelKey key = sessions.registerSession(cancellation);
-        try (Session session = new Session(backend, channel, user.name(), settings)) {
+        SessionHandle handle = new SessionHandle(user.name(), socket, channel.writer(), backend.timer());
+        SessionRegistry.CancelKey key = sessions.registerSession(user, handle);
+        try (Session session = new Session(
+                backend, channel, user.name(), settings, sessions.createControl(key.processId(), user.name()))) {
             ResultWriter results = new ResultWriter(channel.writer());
             results.writeParameterStatus("is_superuser", user.isAdministrator() ? "on" : "off");
             results.writeParameterStatus("session_authorization", user.name());
@@ -150,7 +151,9 @@ final class ClientConnection {
                     .writeInt(key.processId())
                     .writeInt(key.secret())
                     .endMessage();
-            new MessageLoop(session, settings, channel, cancellation).serveMessages();
+            new MessageLoop(session, settings, channel, handle).serveMessages();
+        } catch (ConnectionException e) {
+            throw handle.explainFailure(e).map(ConnectionException::new).orElse(e);
         } finally {
             sessions.removeSession(key);
         }

@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Accepts connections and serves each on its own platform thread.
  *
- * <p>A virtual thread would not do: a query blocks in native code, which pins the carrier thread, and interrupting a
- * virtual thread to cancel its statement closes the socket on which it is blocked.
+ * <p>A virtual thread would not do: interrupting one to cancel its statement closes the socket on which it is blocked.
  */
 public final class ConnectionListener implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionListener.class);
@@ -58,7 +57,7 @@ public final class ConnectionListener implements AutoCloseable {
         this.backend = backend;
         this.tls = config.tlsFiles() == null ? null : new ServerTls(config.tlsFiles());
         this.serverSocket = bindSocket(config);
-        this.sessions = new SessionRegistry(config.maxConnectionCount());
+        this.sessions = new SessionRegistry(config.maxConnectionCount(), backend.catalog());
         this.acceptThread = Thread.ofPlatform().name("sql-accept").daemon().start(this::acceptConnections);
     }
 

@@ -13,8 +13,8 @@ import io.arimadb.sql.session.NamedObjects;
 import io.arimadb.sql.session.Portal;
 import io.arimadb.sql.session.PreparedStatement;
 import io.arimadb.sql.session.Session;
+import io.arimadb.sql.session.StoredStatement;
 import io.arimadb.sql.statement.Statement;
-import io.arimadb.sql.statement.StatementParser;
 import io.arimadb.sql.type.PgType;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
@@ -24,7 +24,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the extended query protocol: Parse, Bind, Describe, Execute and Close. */
-record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter results) {
+record ExtendedQueryHandler(Session session, SessionHandle handle, MessageWriter output, ResultWriter results) {
     private static final int UNSPECIFIED_OID = 0;
 
     void handleParse(Payload message) {
@@ -39,19 +39,12 @@ record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter 
             // After a failed Parse, a Bind must not find the previous unnamed statement.
             session.getPreparedStatements().remove(name);
         }
-        List<Statement> statements = StatementParser.parseStatements(sql);
-        if (statements.size() > 1) {
-            throw new ArimadbException(
-                    ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-        }
-        Plan plan = session.planStatement(statements.getFirst(), declaredTypes);
+        Statement statement = StoredStatement.parseStatement(sql);
+        handle.recordQuery(PreparedStatement.formatDisplayText(sql, List.of(statement)));
+        PreparedStatement prepared = session.prepareStatement(sql, statement, declaredTypes);
         Blocking.checkInterrupted(); // A cancellation during planning must stop the Execute that follows.
 
-        session.getPreparedStatements()
-                .put(
-                        name,
-                        new PreparedStatement(statements.getFirst(), plan, message.getByteCount()),
-                        message.getByteCount());
+        session.getPreparedStatements().put(name, new StoredStatement(sql, prepared), message.getByteCount());
         output.beginMessage(ServerMessage.PARSE_COMPLETE).endMessage();
     }
 
@@ -67,7 +60,8 @@ record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter 
 
     void handleBind(Payload message) {
         String portalName = message.readString();
-        PreparedStatement prepared = session.getPreparedStatements().get(message.readString());
+        PreparedStatement prepared =
+                session.getPreparedStatements().get(message.readString()).getPrepared(session);
         List<@Nullable Object> parameters =
                 readParameters(message, prepared.plan().parameterTypes());
         List<ResultColumn> columns = prepared.plan().columns();
@@ -77,7 +71,7 @@ record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter 
                 .put(
                         portalName,
                         new Portal(prepared, parameters, binaryColumns),
-                        message.getByteCount() + prepared.byteCount());
+                        message.getByteCount() + (portalName.isEmpty() ? 0 : prepared.byteCount()));
         output.beginMessage(ServerMessage.BIND_COMPLETE).endMessage();
     }
 
@@ -124,8 +118,10 @@ record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter 
             Portal portal = session.getPortals().get(message.readString());
             results.writeRowDescription(portal.getColumns(), portal::isBinaryColumn);
         } else {
-            Plan plan =
-                    session.getPreparedStatements().get(message.readString()).plan();
+            Plan plan = session.getPreparedStatements()
+                    .get(message.readString())
+                    .getPrepared(session)
+                    .plan();
             results.writeParameterDescription(plan.parameterTypes());
             results.writeRowDescription(plan.columns(), _ -> false);
         }
@@ -136,6 +132,7 @@ record ExtendedQueryHandler(Session session, MessageWriter output, ResultWriter 
         int rowLimit = message.readInt();
         message.expectEnd();
         long maxRowCount = rowLimit > 0 ? rowLimit : Long.MAX_VALUE;
+        handle.recordQuery(portal.getDisplayText());
         Result result = session.executePortal(portal, maxRowCount);
         long rowCount = results.writeRows(portal, result, session.getTimeZone());
         if (rowCount == maxRowCount) {

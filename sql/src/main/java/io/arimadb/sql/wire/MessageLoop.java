@@ -15,9 +15,11 @@ import io.arimadb.sql.session.Portal;
 import io.arimadb.sql.session.PreparedStatement;
 import io.arimadb.sql.session.Session;
 import io.arimadb.sql.session.Settings;
+import io.arimadb.sql.session.TransactionStatus;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.statement.StatementParser;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +35,7 @@ final class MessageLoop {
     private final Session session;
     private final Settings settings;
     private final ClientChannel channel;
+    private final SessionHandle handle;
     private final Cancellation cancellation;
     private final ResultWriter results;
     private final ExtendedQueryHandler extendedQueries;
@@ -40,13 +43,14 @@ final class MessageLoop {
     /** After an error in the extended protocol, messages are discarded until Sync. */
     private boolean isAwaitingSync;
 
-    MessageLoop(Session session, Settings settings, ClientChannel channel, Cancellation cancellation) {
+    MessageLoop(Session session, Settings settings, ClientChannel channel, SessionHandle handle) {
         this.session = session;
         this.settings = settings;
         this.channel = channel;
-        this.cancellation = cancellation;
+        this.handle = handle;
+        this.cancellation = handle.getCancellation();
         this.results = new ResultWriter(channel.writer());
-        this.extendedQueries = new ExtendedQueryHandler(session, channel.writer(), results);
+        this.extendedQueries = new ExtendedQueryHandler(session, handle, channel.writer(), results);
     }
 
     void serveMessages() {
@@ -54,6 +58,7 @@ final class MessageLoop {
         for (char type = channel.reader().readMessageType();
                 type != ClientMessage.TERMINATE;
                 type = channel.reader().readMessageType()) {
+            handle.setIdleTimeout(settings.getIdleTransactionTimeout());
             if (!isAwaitingSync || type == ClientMessage.SYNC) {
                 dispatchMessage(type);
             }
@@ -82,14 +87,16 @@ final class MessageLoop {
     }
 
     private void runHandler(Consumer<Payload> handler) {
-        Payload message = channel.reader().readPayload(SqlLimits.MAX_MESSAGE_BYTES);
+
         cancellation.startStatement(settings.getStatementTimeout());
         try {
-            handler.accept(message);
+            handle.checkNotTerminated();
+            handler.accept(readPayload());
         } catch (ConnectionException e) {
             throw e;
         } catch (RuntimeException e) {
             ArimadbException error = toClientError(e, cancellation.finishStatement());
+            handle.checkNotTerminated();
             session.failTransaction();
             isAwaitingSync = true;
             Metrics.counter("arimadb.sql.errors", "sqlstate", error.getCode().getSqlState())
@@ -98,6 +105,15 @@ final class MessageLoop {
         } finally {
             cancellation.finishStatement();
         }
+    }
+
+    /** If the memory is refused, the payload is skipped with the next message's header. */
+    private Payload readPayload() {
+        int byteCount = channel.reader().getUnreadByteCount();
+        if (byteCount <= SqlLimits.MAX_MESSAGE_BYTES) {
+            session.getStatementMemory().reserveForText(byteCount);
+        }
+        return channel.reader().readPayload(SqlLimits.MAX_MESSAGE_BYTES);
     }
 
     private static ArimadbException toClientError(RuntimeException failure, Optional<String> cancelReason) {
@@ -117,14 +133,16 @@ final class MessageLoop {
         String sql = message.readString();
         message.expectEnd();
         session.getPreparedStatements().remove("");
-        for (Iterator<Statement> statements =
-                        StatementParser.parseStatements(sql).iterator();
-                statements.hasNext(); ) {
+        List<Statement> parsed = StatementParser.parseStatements(sql);
+        String displayText = PreparedStatement.formatDisplayText(sql, parsed);
+        handle.recordQuery(displayText);
+        for (Iterator<Statement> statements = parsed.iterator(); statements.hasNext(); ) {
             Statement statement = statements.next();
             cancellation.startStatement(settings.getStatementTimeout());
             Plan plan = session.planStatement(statement, List.of());
             Plan.checkNoParameters(plan.parameterTypes());
-            Portal portal = new Portal(new PreparedStatement(statement, plan, sql.length()), List.of(), new BitSet());
+            Portal portal = new Portal(
+                    new PreparedStatement(statement, plan, sql.length(), displayText), List.of(), new BitSet());
             session.getPortals().put("", portal, 0);
             Result result = session.executePortal(portal, Long.MAX_VALUE);
             if (plan.columns() != null) {
@@ -141,6 +159,10 @@ final class MessageLoop {
 
     private void sendReadyForQuery() {
         isAwaitingSync = false;
+        session.releaseStatementMemory();
+        handle.recordIdleState(session.getStatus(), settings.getApplicationName());
+        handle.setIdleTimeout(
+                session.getStatus() == TransactionStatus.IDLE ? Duration.ZERO : settings.getIdleTransactionTimeout());
         settings.reportChanges(results::writeParameterStatus);
         channel.writer()
                 .beginMessage(ServerMessage.READY_FOR_QUERY)

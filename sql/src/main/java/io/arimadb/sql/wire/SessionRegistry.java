@@ -2,49 +2,143 @@ package io.arimadb.sql.wire;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.sql.query.SessionActivity;
+import io.arimadb.sql.query.SessionControl;
 import io.micrometer.core.instrument.Metrics;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The authenticated sessions of a server: it limits their number and routes cancel requests to them. */
+/** The authenticated sessions of a server: it limits their number, lists them, and routes cancellations to them. */
 final class SessionRegistry {
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Administrators may exceed the limit by this many sessions, so that they can terminate others. */
+    private static final int RESERVED_SESSION_COUNT = 5;
+
+    /** The last tenth of the sessions is for users who have fewer than this many. */
+    private static final int FEW_SESSIONS_COUNT = 5;
 
     /** What a cancel request must present. Both parts are random. */
     record CancelKey(int processId, int secret) {}
 
-    private final Map<CancelKey, Cancellation> sessions = new ConcurrentHashMap<>();
-    private final int maxSessionCount;
+    private record Entry(int secret, SessionHandle session) {}
 
-    SessionRegistry(int maxSessionCount) {
+    private final Map<Integer, Entry> entriesByProcessId = new ConcurrentHashMap<>();
+    private final int maxSessionCount;
+    private final Catalog catalog;
+
+    SessionRegistry(int maxSessionCount, Catalog catalog) {
         this.maxSessionCount = maxSessionCount;
-        Metrics.gaugeMapSize("arimadb.sql.connections", List.of(), sessions);
+        this.catalog = catalog;
+        Metrics.gaugeMapSize("arimadb.sql.connections", List.of(), entriesByProcessId);
     }
 
-    synchronized CancelKey registerSession(Cancellation cancellation) {
-        if (sessions.size() >= maxSessionCount) {
-            throw new ArimadbException(
-                    ErrorCode.TOO_MANY_CONNECTIONS, "too many connections; the limit is " + maxSessionCount);
+    synchronized CancelKey registerSession(User user, SessionHandle session) {
+        checkSessionLimits(user);
+        while (true) {
+            CancelKey key = new CancelKey(RANDOM.nextInt(1, Integer.MAX_VALUE), RANDOM.nextInt());
+            if (entriesByProcessId.putIfAbsent(key.processId, new Entry(key.secret, session)) == null) {
+                return key;
+            }
         }
-        CancelKey key = new CancelKey(RANDOM.nextInt(1, Integer.MAX_VALUE), RANDOM.nextInt());
-        sessions.put(key, cancellation);
-        return key;
     }
 
     void removeSession(CancelKey key) {
-        sessions.remove(key);
+        entriesByProcessId.remove(key.processId);
     }
 
     void cancelStatement(CancelKey key) {
-        Cancellation cancellation = sessions.get(key);
-        if (cancellation != null) {
-            cancellation.cancelStatement("user request");
+        Entry entry = entriesByProcessId.get(key.processId);
+        if (entry != null && entry.secret == key.secret) {
+            entry.session.getCancellation().cancelStatement("user request");
         }
     }
 
     void cancelAllStatements() {
-        sessions.values().forEach(cancellation -> cancellation.cancelStatement("server shutdown"));
+        entriesByProcessId
+                .values()
+                .forEach(entry -> entry.session.getCancellation().cancelStatement("server shutdown"));
+    }
+
+    SessionControl createControl(int processId, String user) {
+        return new Control(processId, user);
+    }
+
+    private void checkSessionLimits(User user) {
+        int sessionCount = entriesByProcessId.size();
+        if (sessionCount - (user.isAdministrator() ? RESERVED_SESSION_COUNT : 0) >= maxSessionCount) {
+            throw new ArimadbException(
+                    ErrorCode.TOO_MANY_CONNECTIONS,
+                    "too many connections; the limit is %d, and %d more are reserved for administrators"
+                            .formatted(maxSessionCount, RESERVED_SESSION_COUNT));
+        }
+        int sharedLimit = maxSessionCount - maxSessionCount / 10;
+        long ownCount = entriesByProcessId.values().stream()
+                .filter(entry -> entry.session.getUser().equals(user.name()))
+                .count();
+        if (sessionCount >= sharedLimit && ownCount >= FEW_SESSIONS_COUNT && !user.isAdministrator()) {
+            throw new ArimadbException(
+                    ErrorCode.TOO_MANY_CONNECTIONS,
+                    "too many connections for user \"%s\"; the limit is %d for each user while %d of %d are in use"
+                            .formatted(user.name(), FEW_SESSIONS_COUNT, sharedLimit, maxSessionCount));
+        }
+    }
+
+    private final class Control implements SessionControl {
+        private final int ownProcessId;
+        private final String user;
+
+        Control(int ownProcessId, String user) {
+            this.ownProcessId = ownProcessId;
+            this.user = user;
+        }
+
+        @Override
+        public int getProcessId() {
+            return ownProcessId;
+        }
+
+        @Override
+        public List<SessionActivity> listSessions() {
+            return entriesByProcessId.entrySet().stream()
+                    .map(entry -> {
+                        SessionHandle session = entry.getValue().session;
+                        return session.describeActivity(entry.getKey(), hasAccess(session));
+                    })
+                    .toList();
+        }
+
+        @Override
+        public boolean signalSession(int processId, boolean terminate) {
+            Entry entry = entriesByProcessId.get(processId);
+            if (entry == null) {
+                return false;
+            }
+            if (!hasAccess(entry.session)) {
+                throw new ArimadbException(
+                        ErrorCode.INSUFFICIENT_PRIVILEGE,
+                        "only an administrator or user \"%s\" may signal session %d"
+                                .formatted(entry.session.getUser(), processId));
+            }
+            if (terminate) {
+                entry.session.terminateSession();
+            } else {
+                entry.session.getCancellation().cancelStatement("user request");
+            }
+            return true;
+        }
+
+        /** Uses the local catalog, so that an administrator can end sessions while there is no quorum. */
+        private boolean hasAccess(SessionHandle session) {
+            return session.getUser().equals(user)
+                    || catalog.getLocalState()
+                            .findUser(user)
+                            .filter(User::isAdministrator)
+                            .isPresent();
+        }
     }
 }

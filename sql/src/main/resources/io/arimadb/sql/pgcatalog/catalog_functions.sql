@@ -9,6 +9,9 @@ CREATE MACRO postgres_current_setting(requested, missing_ok := false) AS coalesc
     CASE WHEN NOT missing_ok THEN error('unrecognized configuration parameter "' || requested || '"') END);
 CREATE MACRO postgres_version() AS 'PostgreSQL ' || postgres_current_setting('server_version') || ' on arimadb';
 CREATE MACRO postgres_pg_encoding_to_char(encoding_id) AS CASE WHEN encoding_id = 6 THEN 'UTF8' ELSE '' END;
+CREATE MACRO postgres_pg_backend_pid() AS (SELECT process_id FROM arimadb_scan('session'));
+CREATE MACRO postgres_pg_cancel_backend(signaled_id) AS signal_session(signaled_id::INTEGER, false);
+CREATE MACRO postgres_pg_terminate_backend(signaled_id) AS signal_session(signaled_id::INTEGER, true);
 CREATE MACRO postgres_pg_is_in_recovery() AS false;
 CREATE MACRO postgres_pg_get_keywords_rows() AS TABLE SELECT keyword_name AS word FROM duckdb_keywords();
 

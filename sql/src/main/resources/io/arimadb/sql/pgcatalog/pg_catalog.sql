@@ -66,6 +66,14 @@ CREATE VIEW "pg_catalog.pg_database" AS
         false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 'C' AS datcollate, 'C' AS datctype,
         NULL::VARCHAR AS daticulocale, NULL::VARCHAR[] AS datacl;
 
+CREATE VIEW "pg_catalog.pg_stat_activity" AS
+    SELECT 5::UINTEGER AS datid, 'arimadb' AS datname, pid, NULL::INTEGER AS leader_pid, usesysid, usename,
+        application_name, client_addr, NULL::VARCHAR AS client_hostname, client_port, backend_start, xact_start,
+        query_start, state_change, NULL::VARCHAR AS wait_event_type, NULL::VARCHAR AS wait_event, state,
+        NULL::BIGINT AS backend_xid, NULL::BIGINT AS backend_xmin, NULL::BIGINT AS query_id,
+        coalesce(query, '<insufficient privilege>') AS query, 'client backend' AS backend_type
+    FROM arimadb_scan('activity');
+
 CREATE VIEW "pg_catalog.pg_settings" AS
     SELECT setting_name AS name, setting_value AS setting FROM arimadb_scan('settings')
     UNION VALUES ('max_index_keys', '32');

@@ -3,12 +3,14 @@ package io.arimadb.sql.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.engine.DuckDbQueryEngine;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -48,7 +50,7 @@ class PushdownTest {
 
     @BeforeAll
     static void startEngine() {
-        engine = new DuckDbQueryEngine(null);
+        engine = new DuckDbQueryEngine(null, new MemoryBudget(1 << 30));
     }
 
     @AfterAll
@@ -118,6 +120,11 @@ class PushdownTest {
         @Override
         public Map<String, String> getSettings() {
             return Map.of();
+        }
+
+        @Override
+        public SessionControl getSessionControl() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

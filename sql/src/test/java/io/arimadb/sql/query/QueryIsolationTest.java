@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
-import io.arimadb.sql.pgcatalog.PgCatalog;
-import io.arimadb.sql.query.duckdb.Database;
+import io.arimadb.sql.pgcatalog.base.BaseViews;
+import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
 import io.arimadb.sql.token.SqlQuoting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,11 +56,11 @@ class QueryIsolationTest extends SqlTestBase {
 
     @Test
     void locksTheEmbeddedEngineAsASecondBarrier() throws IOException {
-        try (Database database = new Database(List.of(), "", PgCatalog::describeBaseView)) {
+        try (EmbeddedDatabase database = new EmbeddedDatabase(List.of(), "", BaseViews::describeBaseView)) {
             for (String sql :
                     List.of("SET enable_external_access = true", "SELECT * FROM read_csv(" + createFile() + ")")) {
                 assertThatThrownBy(
-                                () -> database.executeQuery(sql, _ -> null, PgCatalog::describeBaseView, ZoneOffset.UTC)
+                                () -> database.executeQuery(sql, _ -> null, BaseViews::describeBaseView, ZoneOffset.UTC)
                                         .close())
                         .hasMessageMatching(".*(locked|disabled).*");
             }

@@ -9,9 +9,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.rpc.TlsFiles;
 import io.arimadb.sql.EmbeddedCluster;
-import io.arimadb.sql.SqlServer;
 import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.SqlTestBase;
+import io.arimadb.sql.server.SqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +19,7 @@ import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -82,12 +83,39 @@ class ConnectionSecurityTest extends SqlTestBase {
     @Test
     void limitsTheConnectionCount() throws SQLException {
         try (SqlServer server = startServer(new SqlServerConfig(HOST, 0, null, 1, LONG_TIMEOUT))) {
-            try (var _ = connect(server.getPort(), Map.of())) {
+            EmbeddedCluster cluster = EmbeddedCluster.getShared();
+            List<Connection> reserved = new ArrayList<>();
+            try (var _ = cluster.connectAnalyst(server.getPort(), "limit_analyst")) {
+                assertSqlError("53300", () -> cluster.connectAnalyst(server.getPort(), "limit_analyst"));
+                while (reserved.size() < 5) {
+                    reserved.add(connect(server.getPort(), Map.of()));
+                }
                 assertSqlError("53300", () -> connect(server.getPort(), Map.of()));
+            }
+            for (Connection connection : reserved) {
+                connection.close();
             }
             await().atMost(LONG_TIMEOUT)
                     .ignoreExceptions()
-                    .untilAsserted(() -> connect(server.getPort(), Map.of()).close());
+                    .untilAsserted(() -> cluster.connectAnalyst(server.getPort(), "limit_analyst")
+                            .close());
+        }
+    }
+
+    @Test
+    void keepsTheLastConnectionsForOtherUsers() throws SQLException {
+        EmbeddedCluster cluster = EmbeddedCluster.getShared();
+        List<Connection> connections = new ArrayList<>();
+        try (SqlServer server = startServer(new SqlServerConfig(HOST, 0, null, 10, LONG_TIMEOUT))) {
+            while (connections.size() < 9) {
+                connections.add(cluster.connectAnalyst(server.getPort(), "limit_analyst"));
+            }
+            assertSqlError("53300", () -> cluster.connectAnalyst(server.getPort(), "limit_analyst"))
+                    .hasMessageContaining("for user");
+            connections.add(cluster.connectAnalyst(server.getPort(), "limit_other"));
+            for (Connection connection : connections) {
+                connection.close();
+            }
         }
     }
 

@@ -14,7 +14,6 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcCalls;
-import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
@@ -129,12 +128,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     public CatalogState read() {
         waitUntilJoined();
         return readLatestState();
-    }
-
-    @Override
-    public long executeAsLeader(long epoch, CatalogCommand command) {
-        waitUntilJoined();
-        return executeInSession(epoch, command);
     }
 
     @Override
@@ -253,7 +246,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         leaderServices.start(() -> node.findFailure().isPresent() ? 0 : node.getLeaderEpoch());
     }
 
-    private void waitUntilJoined() {
+    @Override
+    protected void waitUntilJoined() {
         if (!retryUntilDone(joined, () -> {}, timeout)) {
             throw createWaitFailure();
         }

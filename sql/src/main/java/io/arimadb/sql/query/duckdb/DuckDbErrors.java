@@ -16,8 +16,8 @@ final class DuckDbErrors {
             new Rule(
                     "Out of Memory",
                     ErrorCode.OUT_OF_MEMORY,
-                    "the query exceeds the coordinator's query memory limit of " + Database.MEMORY_LIMIT_MIB
-                            + " MiB; restrict its time range or add a LIMIT"),
+                    "the query exceeds the query memory limit of " + Database.MEMORY_LIMIT_MIB
+                            + " MiB; restrict its time range, add a LIMIT, or close open cursors"),
             new Rule(
                     "Binder Error: (.*(?:must appear in the GROUP BY|cannot contain aggregates|cannot be nested).*)",
                     ErrorCode.GROUPING_ERROR,

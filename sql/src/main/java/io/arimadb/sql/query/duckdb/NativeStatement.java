@@ -3,7 +3,6 @@ package io.arimadb.sql.query.duckdb;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.query.RowCursor;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -28,7 +27,7 @@ final class NativeStatement {
     }
 
     /** Returns a cursor that owns the connection. */
-    RowCursor execute(Function<String, @Nullable String> parametersByName) {
+    ResultCursor execute(Function<String, @Nullable String> parametersByName) {
         getParameterNumbers()
                 .forEach(number -> bindParameter(number, parametersByName.apply(getParameterName(number))));
         return new ResultCursor(connection, connection.startExecution());

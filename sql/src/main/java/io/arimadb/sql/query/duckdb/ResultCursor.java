@@ -6,12 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a streaming result one chunk at a time. */
-final class ResultCursor implements RowCursor {
+public final class ResultCursor implements RowCursor {
     private final DatabaseConnection connection;
     private final List<VectorType> types;
     private final List<List<@Nullable Object>> columns = new ArrayList<>();
     private int rowCount;
-    private int rowIndex;
+    private int rowIndex = -1;
     private boolean isExhausted;
 
     ResultCursor(DatabaseConnection connection, List<VectorType> types) {
@@ -21,11 +21,28 @@ final class ResultCursor implements RowCursor {
 
     @Override
     public boolean next() {
+        fillBuffer();
         rowIndex++;
-        while (rowIndex >= rowCount && !isExhausted) {
+        return !isExhausted;
+    }
+
+    /** Computes the next chunk, unless the current one has a row left or the result has ended. */
+    public void fillBuffer() {
+        while (!hasBufferedRow() && !isExhausted) {
             readChunk();
         }
-        return !isExhausted;
+    }
+
+    public boolean hasBufferedRow() {
+        return rowIndex + 1 < rowCount;
+    }
+
+    /** Advances to the next buffered row and returns it. */
+    public List<@Nullable Object> readRow() {
+        rowIndex++;
+        List<@Nullable Object> row = new ArrayList<>(columns.size());
+        columns.forEach(column -> row.add(column.get(rowIndex)));
+        return row;
     }
 
     private void readChunk() {
@@ -36,7 +53,7 @@ final class ResultCursor implements RowCursor {
             return;
         }
         try {
-            rowIndex = 0;
+            rowIndex = -1;
             rowCount = (int) NativeFunction.DATA_CHUNK_GET_SIZE.call(chunk);
             for (VectorType type : types) {
                 columns.add(VectorReader.readVector(

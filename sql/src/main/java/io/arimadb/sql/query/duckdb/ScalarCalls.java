@@ -67,6 +67,9 @@ record ScalarCalls(List<ScalarFunction> functions, ZoneId timeZone) {
             // DuckDB ignores extra information of 0.
             NativeFunction.SCALAR_FUNCTION_SET_EXTRA_INFO.call(handle, index + 1, 0);
             NativeFunction.SCALAR_FUNCTION_SET_SPECIAL_HANDLING.call(handle);
+            if (functions.get(index).hasSideEffects()) {
+                NativeFunction.SCALAR_FUNCTION_SET_VOLATILE.call(handle);
+            }
             NativeFunction.SCALAR_FUNCTION_SET_FUNCTION.call(handle, INVOKE);
             DuckDbErrors.checkState(
                     NativeFunction.REGISTER_SCALAR_FUNCTION.call(connection, handle), "register " + name);

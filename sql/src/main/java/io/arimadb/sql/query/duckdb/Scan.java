@@ -45,6 +45,10 @@ public abstract class Scan {
         return new BatchScan(batches);
     }
 
+    public static Scan ofBatches(Stream<RowBatch> batches) {
+        return new BatchScan(batches);
+    }
+
     /** Returns a cursor that reads this scan without DuckDB. */
     public RowCursor toCursor() {
         Iterator<List<@Nullable Object>> rows = getRows();
@@ -73,12 +77,18 @@ public abstract class Scan {
         };
     }
 
-    abstract Iterator<List<@Nullable Object>> getRows();
+    /** Returns the remaining rows. */
+    public abstract Iterator<List<@Nullable Object>> getRows();
+
+    /** Returns the same rows as batches, if they are stored rows. */
+    public Optional<Iterator<RowBatch>> findBatches() {
+        return Optional.empty();
+    }
 
     /** Writes at most {@code capacity} rows and returns their count, which is 0 only at the end. */
     abstract int writeRows(List<VectorWriter> writers, int capacity);
 
-    abstract void close();
+    public abstract void close();
 
     private static final class RowScan extends Scan {
         private final Stream<List<@Nullable Object>> stream;
@@ -90,7 +100,7 @@ public abstract class Scan {
         }
 
         @Override
-        Iterator<List<@Nullable Object>> getRows() {
+        public Iterator<List<@Nullable Object>> getRows() {
             return rows;
         }
 
@@ -107,7 +117,7 @@ public abstract class Scan {
         }
 
         @Override
-        void close() {
+        public void close() {
             stream.close();
         }
     }
@@ -124,7 +134,12 @@ public abstract class Scan {
         }
 
         @Override
-        Iterator<List<@Nullable Object>> getRows() {
+        public Optional<Iterator<RowBatch>> findBatches() {
+            return Optional.of(batches);
+        }
+
+        @Override
+        public Iterator<List<@Nullable Object>> getRows() {
             return Iterators.concat(Iterators.transform(
                     batches,
                     rows -> IntStream.range(0, rows.getRowCount())
@@ -158,7 +173,7 @@ public abstract class Scan {
         }
 
         @Override
-        void close() {
+        public void close() {
             stream.close();
         }
     }

@@ -6,7 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.pgcatalog.base.BaseViews;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
@@ -172,7 +172,7 @@ final class Compiler implements Environment {
 
     private ScanSource describeSource(String name) {
         Source source = sources.get(name);
-        return source == null ? PgCatalog.describeBaseView(name) : ScanSource.createEmpty(source.getColumns());
+        return source == null ? BaseViews.describeBaseView(name) : ScanSource.createEmpty(source.getColumns());
     }
 
     private void inferType(Node expression, PgType type) {

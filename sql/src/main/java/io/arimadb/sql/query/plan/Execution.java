@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.pgcatalog.base.BaseViews;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
@@ -60,7 +60,7 @@ final class Execution {
     ScanSource getScanSource(String name) {
         return sources.containsKey(name)
                 ? requireNonNull(openSources.get(name))
-                : PgCatalog.getBaseView(name).toScanSource(scope, Map.of());
+                : BaseViews.getBaseView(name).toScanSource(scope, Map.of(), Map.of());
     }
 
     private @Nullable String formatParameter(String name) {

@@ -68,6 +68,17 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
         return new KeyCondition(column.type(), comparisons);
     }
 
+    /** Returns a constant that a WHERE condition requires {@code column} to equal. The condition stays in the query. */
+    Optional<Constant> findRequiredValue(ResultColumn column) {
+        return select.findNode("where_clause").stream()
+                .flatMap(SelectBlock::getConjuncts)
+                .filter(conjunct -> !conjunct.containsMatch(Node::isQuery))
+                .flatMap(conjunct -> findComparisons(conjunct, column).stream())
+                .filter(comparison -> comparison.operator() == ComparisonOperator.EQUAL)
+                .map(Comparison::operand)
+                .findFirst();
+    }
+
     /** Compiles {@code expression} if it has the same value for all rows of the statement. */
     Optional<Constant> findConstant(Node expression, PgType expectedType) {
         // A condition in a join is evaluated twice, and a subquery could give two different values.

@@ -3,22 +3,31 @@ package io.arimadb.sql.query.plan;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.View;
+import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.KeyRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A system view, with the conditions on its key columns by column index. */
-record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions) implements Source {
+/** A system view, with the conditions on its key columns by column index, and the required values of text keys. */
+record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<String, Constant> textKeys)
+        implements Source {
     static <T> Source create(View<T> view, SelectBlock block) {
         List<ResultColumn> columns = view.rowType().getColumns();
         Map<Integer, KeyCondition> conditions = new HashMap<>();
+        Map<String, Constant> textKeys = new HashMap<>();
         for (int index = 0; index < columns.size(); index++) {
-            if (view.keyColumns().contains(columns.get(index).name())) {
-                conditions.put(index, block.extractCondition(columns.get(index)));
+            ResultColumn column = columns.get(index);
+            if (!view.keyColumns().contains(column.name())) {
+                continue;
+            }
+            if (column.type() == PgType.TEXT) {
+                block.findRequiredValue(column).ifPresent(value -> textKeys.put(column.name(), value));
+            } else {
+                conditions.put(index, block.extractCondition(column));
             }
         }
-        return new ViewSource<>(view, conditions);
+        return new ViewSource<>(view, conditions, textKeys);
     }
 
     @Override
@@ -31,8 +40,14 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions) implem
         Map<Integer, KeyRange> ranges = new HashMap<>();
         conditions.forEach(
                 (index, condition) -> condition.evaluate(execution).forEach(range -> ranges.put(index, range)));
+        Map<String, String> texts = new HashMap<>();
+        textKeys.forEach((name, value) -> {
+            if (value.evaluate(execution).object() instanceof String text) {
+                texts.put(name, text);
+            }
+        });
         return ranges.size() == conditions.size()
-                ? view.toScanSource(execution.getScope(), ranges)
+                ? view.toScanSource(execution.getScope(), ranges, texts)
                 : ScanSource.createEmpty(getColumns());
     }
 }

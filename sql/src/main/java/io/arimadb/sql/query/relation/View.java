@@ -15,23 +15,27 @@ import java.util.stream.Stream;
 /**
  * A system view.
  *
- * @param keyColumns the non-null bigint columns by which {@code reader} can look rows up
- * @param reader returns the rows that have the given values in some of the key columns
+ * @param keyColumns the non-null bigint and text columns by which {@code reader} can look rows up
+ * @param reader returns at least the rows that have the given values in some of the key columns
  */
 public record View<T>(
         String name,
         RowType<T> rowType,
         Set<String> keyColumns,
-        BiFunction<StatementScope, Map<String, Long>, Stream<T>> reader) {
+        BiFunction<StatementScope, Map<String, Object>, Stream<T>> reader) {
     private static final int ESTIMATED_ROW_COUNT = 100;
 
     public View(String name, RowType<T> rowType, Function<StatementScope, Stream<T>> reader) {
         this(name, rowType, Set.of(), (scope, _) -> reader.apply(scope));
     }
 
-    /** Returns the rows whose key columns, given by index, lie in {@code ranges}. */
-    public ScanSource toScanSource(StatementScope scope, Map<Integer, KeyRange> ranges) {
-        Map<String, Long> keys = new HashMap<>();
+    /**
+     * Returns the rows whose bigint key columns, given by index, lie in {@code ranges}.
+     *
+     * @param textKeys values of text key columns by name; the result may also have rows with other values
+     */
+    public ScanSource toScanSource(StatementScope scope, Map<Integer, KeyRange> ranges, Map<String, String> textKeys) {
+        Map<String, Object> keys = new HashMap<>(textKeys);
         ranges.forEach((index, range) -> {
             if (range.firstKey() == range.lastKey()) {
                 keys.put(rowType.getColumns().get(index).name(), range.firstKey());

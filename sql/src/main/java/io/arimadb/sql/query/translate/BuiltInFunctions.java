@@ -29,8 +29,8 @@ public final class BuiltInFunctions {
             "(?<names>[^(]++)\\((?<parameters>[^)]*+)\\) (?<result>\\S++)(?: for T in (?<types>[^=]+))? = (?<template>.++)");
 
     private static final ImmutableListMultimap<String, Signature> SIGNATURES = readSignatures();
-    private static final ImmutableSet<String> VOLATILE =
-            ImmutableSet.of("clock_timestamp", "gen_random_uuid", "pg_sleep", "random");
+    private static final ImmutableSet<String> VOLATILE = ImmutableSet.of(
+            "clock_timestamp", "gen_random_uuid", "pg_cancel_backend", "pg_sleep", "pg_terminate_backend", "random");
 
     private static final ImmutableSet<String> KEYWORD_FUNCTIONS = ImmutableSet.of(
             "current_catalog",

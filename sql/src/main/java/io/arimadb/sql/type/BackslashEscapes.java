@@ -1,4 +1,4 @@
-package io.arimadb.sql.token;
+package io.arimadb.sql.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

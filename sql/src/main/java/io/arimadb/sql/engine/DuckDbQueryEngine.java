@@ -1,28 +1,39 @@
-package io.arimadb.sql.query;
+package io.arimadb.sql.engine;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
-import io.arimadb.sql.pgcatalog.PgCatalog;
-import io.arimadb.sql.query.builtin.JavaFunctions;
-import io.arimadb.sql.query.duckdb.Database;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.plan.QueryPlan;
+import io.arimadb.sql.query.process.QueryProcessPool;
+import io.arimadb.sql.query.process.RemoteDatabase;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs queries with an embedded DuckDB as their parser and last stage. DuckDB stores no rows and fits no models. */
+/** Runs queries with DuckDB, in child processes, as their parser and last stage. DuckDB stores no rows and fits no models. */
 public final class DuckDbQueryEngine implements QueryEngine {
     private static final int PLAN_CACHE_CHARS = 4 << 20;
     private static final int PLAN_OVERHEAD_CHARS = 2_000;
 
+    /** A token's syntax tree takes about 2 KiB. A longer query than this has long tokens, or is refused for their number. */
+    private static final int MAX_TREE_CHARS = 100_000;
+
+    private static final int TREE_BYTES_PER_CHAR = 1 << 10;
+    private static final int MAX_UNRESERVED_CHARS = 1_000;
+
     private final Coordinator coordinator;
-    private final Database database = openDatabase();
-    /** Queries of tables have their own memory limit, so that they cannot make a fit or a status query fail. */
-    private final Database scanDatabase = openDatabase();
+    private final MemoryBudget budget;
+    private final QueryProcessPool processes = new QueryProcessPool(QueryProcessMain.class);
 
     private final Cache<QueryText, QueryPlan> permanentPlans = CacheBuilder.newBuilder()
             .maximumWeight(PLAN_CACHE_CHARS)
@@ -32,12 +43,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
     private record QueryText(String sql, List<PgType> parameterTypes) {}
 
-    public DuckDbQueryEngine(Coordinator coordinator) {
+    public DuckDbQueryEngine(Coordinator coordinator, MemoryBudget budget) {
+        this.budget = budget;
         this.coordinator = coordinator;
-    }
-
-    private static Database openDatabase() {
-        return new Database(JavaFunctions.createFunctions(), PgCatalog.getSetupScript(), PgCatalog::describeBaseView);
     }
 
     @Override
@@ -46,7 +54,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         QueryPlan plan = permanentPlans.getIfPresent(text);
         if (plan == null) {
             try (StatementScope scope = new StatementScope(coordinator, context)) {
-                plan = new QueryPlan(sql, parameterTypes, database, scope);
+                plan = compilePlan(sql, parameterTypes, scope);
             }
             if (plan.isPermanent()) {
                 permanentPlans.put(text, plan);
@@ -57,8 +65,21 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
     @Override
     public void close() {
-        database.close();
-        scanDatabase.close();
+        processes.close();
+    }
+
+    private QueryPlan compilePlan(String sql, List<PgType> parameterTypes, StatementScope scope) {
+        QueryContext context = scope.getContext();
+        long treeBytes = sql.length() <= MAX_UNRESERVED_CHARS
+                ? 0
+                : (long) Math.min(sql.length(), MAX_TREE_CHARS) * TREE_BYTES_PER_CHAR;
+        try (var _ = budget.reserveBytes(
+                context.getUser(),
+                "planning a query",
+                Math.min(treeBytes, budget.getMaxShareBytes() / 4),
+                SqlLimits.MEMORY_TIMEOUT)) {
+            return new QueryPlan(sql, parameterTypes, new RemoteDatabase(processes, budget, context, false), scope);
+        }
     }
 
     private final class PlannedQuery implements PreparedQuery {
@@ -88,7 +109,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
                     recompilePlan(scope);
                 }
                 return new ScopedCursor(
-                        plan.execute(parameters, plan.readsTables() ? scanDatabase : database, scope), scope);
+                        plan.execute(
+                                parameters, new RemoteDatabase(processes, budget, context, plan.readsTables()), scope),
+                        scope);
             } catch (RuntimeException | Error e) {
                 scope.close();
                 throw e;
@@ -96,7 +119,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         }
 
         private void recompilePlan(StatementScope scope) {
-            QueryPlan newPlan = new QueryPlan(sql, getParameterTypes(), database, scope);
+            QueryPlan newPlan = compilePlan(sql, getParameterTypes(), scope);
             if (!newPlan.getColumns().equals(getColumns())) {
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
             }

@@ -1,7 +1,9 @@
-package io.arimadb.sql;
+package io.arimadb.sql.server;
 
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
-import io.arimadb.sql.query.DuckDbQueryEngine;
+import io.arimadb.sql.SqlServerConfig;
+import io.arimadb.sql.engine.DuckDbQueryEngine;
 import io.arimadb.sql.session.Backend;
 import io.arimadb.sql.wire.ConnectionListener;
 
@@ -17,8 +19,9 @@ public final class SqlServer implements AutoCloseable {
 
     /** Starts listening.  */
     public static SqlServer start(Coordinator coordinator, SqlServerConfig config) {
-        Backend backend =
-                Backend.create(coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator));
+        MemoryBudget budget = coordinator.getMemoryBudget();
+        Backend backend = Backend.create(
+                coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator, budget), budget);
         try {
             return new SqlServer(backend, new ConnectionListener(config, backend));
         } catch (RuntimeException e) {

@@ -1,6 +1,7 @@
-package io.arimadb.sql.pgcatalog;
+package io.arimadb.sql.pgcatalog.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -11,6 +12,9 @@ import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.sql.function.Functions;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.SessionActivity;
+import io.arimadb.sql.query.SessionActivity.Details;
+import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
@@ -27,7 +31,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The facts from which the system catalogs are derived. Queries cannot name these views. */
-final class BaseViews {
+public final class BaseViews {
     // Object ids: PostgreSQL's own are below 10,000.
     private static final long FIRST_ADMINISTRATOR_OID = 10;
     private static final long FIRST_VIEW_OID = 15_000;
@@ -88,8 +92,37 @@ final class BaseViews {
 
     private static final View<QueryContext> SESSION = new View<>(
             "session",
-            new RowType<QueryContext>().withColumn("user_name", PgType.TEXT, QueryContext::getUser),
+            new RowType<QueryContext>()
+                    .withColumn("user_name", PgType.TEXT, QueryContext::getUser)
+                    .withColumn(
+                            "process_id",
+                            PgType.INT4,
+                            context -> context.getSessionControl().getProcessId()),
             scope -> Stream.of(scope.getContext()));
+
+    private static final View<SessionActivity> ACTIVITY = new View<>(
+            "activity",
+            new RowType<SessionActivity>()
+                    .withColumn("pid", PgType.INT4, SessionActivity::processId)
+                    .withColumn("usesysid", PgType.OID, session -> getUserOid(session.user()))
+                    .withColumn("usename", PgType.TEXT, SessionActivity::user)
+                    .withColumn("application_name", PgType.TEXT, SessionActivity::applicationName)
+                    .withColumn(
+                            "client_addr",
+                            PgType.TEXT,
+                            fromDetails(details ->
+                                    details.clientAddress().getAddress().getHostAddress()))
+                    .withColumn(
+                            "client_port",
+                            PgType.INT4,
+                            fromDetails(details -> details.clientAddress().getPort()))
+                    .withColumn("backend_start", PgType.TIMESTAMPTZ, fromDetails(Details::sessionStartTime))
+                    .withColumn("xact_start", PgType.TIMESTAMPTZ, fromDetails(Details::transactionStartTime))
+                    .withColumn("query_start", PgType.TIMESTAMPTZ, fromDetails(Details::queryStartTime))
+                    .withColumn("state_change", PgType.TIMESTAMPTZ, fromDetails(Details::stateChangeTime))
+                    .withColumn("state", PgType.TEXT, fromDetails(Details::state))
+                    .withColumn("query", PgType.TEXT, fromDetails(Details::query)),
+            scope -> scope.getContext().getSessionControl().listSessions().stream());
 
     private static final View<Map.Entry<String, String>> SETTINGS = new View<>(
             "settings",
@@ -120,8 +153,8 @@ final class BaseViews {
                                     parameter -> parameter.type().getOid())),
             _ -> Functions.getFunctions().stream());
 
-    static final ImmutableMap<String, View<?>> VIEWS_BY_NAME =
-            Maps.uniqueIndex(List.<View<?>>of(RELATIONS, TYPES, USERS, SESSION, SETTINGS, FUNCTIONS), View::name);
+    private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(
+            List.<View<?>>of(RELATIONS, TYPES, USERS, SESSION, ACTIVITY, SETTINGS, FUNCTIONS), View::name);
 
     private record Relation(
             long oid,
@@ -133,6 +166,18 @@ final class BaseViews {
             List<String> notNullColumns) {}
 
     private BaseViews() {}
+
+    public static View<?> getBaseView(String name) {
+        return requireNonNull(VIEWS_BY_NAME.get(name), name);
+    }
+
+    public static ScanSource describeBaseView(String name) {
+        return ScanSource.createEmpty(getBaseView(name).rowType().getColumns());
+    }
+
+    private static RowType.Getter<SessionActivity> fromDetails(RowType.Getter<Details> getter) {
+        return session -> session.details() == null ? null : getter.getValue(session.details());
+    }
 
     private static Relation describeTable(TableDescription table) {
         TableSchema schema = table.schema();

@@ -1,0 +1,67 @@
+package io.arimadb.benchmarks.overload;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** One user's excessive load: each session runs the statements, and then stays open until all have finished. */
+@SuppressWarnings("ImmutableEnumChecker") // The suppliers are stateless.
+enum Scenario {
+    /** No load, for comparison. */
+    BASELINE(1, () -> List.of("SELECT 1")),
+    TRANSACTIONS(127, () -> List.of("BEGIN", "INSERT INTO overload_sink SELECT * FROM overload_long LIMIT 1000000")),
+    INSERTS(80, () -> List.of("BEGIN", createInsert(), "ROLLBACK")),
+    CURSORS(343, () -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000)),
+    SERIES(1, () -> withTimeout("SELECT generate_series(ts, ts + 999998) FROM overload_long WHERE ts < 50000")),
+    COMMON_TABLES(1, () -> withTimeout(createDoublingTables())),
+    CUBE(1, () -> withTimeout(createCube())),
+    SORTED_CURSOR(1, () -> openCursor("SELECT * FROM overload_long ORDER BY value", 1)),
+    CONNECTIONS(500, () -> List.of("SELECT 1"));
+
+    private final int sessionCount;
+    private final Supplier<List<String>> statements;
+
+    Scenario(int sessionCount, Supplier<List<String>> statements) {
+        this.sessionCount = sessionCount;
+        this.statements = statements;
+    }
+
+    int getSessionCount() {
+        return sessionCount;
+    }
+
+    List<String> createStatements() {
+        return statements.get();
+    }
+
+    /** MOVE does not exist, so a cursor advances by fetching. */
+    private static List<String> openCursor(String query, int fetchedRowCount) {
+        return List.of("BEGIN", "DECLARE c CURSOR FOR " + query, "FETCH " + fetchedRowCount + " FROM c");
+    }
+
+    private static List<String> withTimeout(String query) {
+        return List.of("SET statement_timeout = '5s'", "SELECT count(*) FROM (" + query + ") result");
+    }
+
+    /** The statement has 3.4 MB. */
+    private static String createInsert() {
+        return IntStream.range(100_000, 260_000)
+                .mapToObj(key -> "(%d,%d.%04d)".formatted(key, key, key % 10_000))
+                .collect(joining(",", "INSERT INTO overload_sink VALUES ", ""));
+    }
+
+    private static String createDoublingTables() {
+        return IntStream.rangeClosed(1, 24)
+                .mapToObj(level -> ", c%d AS (SELECT x || x AS x FROM c%d)".formatted(level, level - 1))
+                .collect(joining(
+                        "", "WITH c0 AS (SELECT repeat('x', 1000) AS x)", " SELECT 1 FROM c24 WHERE length(x) > 0"));
+    }
+
+    private static String createCube() {
+        return IntStream.rangeClosed(2, 16)
+                .mapToObj(divisor -> "ts % " + divisor)
+                .collect(joining(", ", "SELECT count(*) FROM overload_long WHERE ts < 50000 GROUP BY CUBE (", ")"));
+    }
+}

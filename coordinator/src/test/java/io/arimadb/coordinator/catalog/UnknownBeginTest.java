@@ -1,0 +1,77 @@
+package io.arimadb.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.table.LoggedTransactions;
+import io.arimadb.rpc.proto.CatalogRecord;
+import java.time.Duration;
+import java.util.OptionalInt;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UnknownBeginTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void beginWithAnUnknownOutcomeLeavesNoOpenTransaction(boolean isAppliedAtOnce) {
+        TimeoutCatalog catalog = new TimeoutCatalog(isAppliedAtOnce);
+        long otherId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction());
+        CatalogRecord lost;
+        synchronized (catalog) {
+            catalog.failsNextRecord = true;
+        }
+        assertThatThrownBy(() -> LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction()))
+                .hasMessageContaining("cannot begin a transaction");
+        synchronized (catalog) {
+            lost = catalog.failedRecord;
+        }
+        // The first copy of the record reaches the log late.
+        catalog.appendRecord(lost);
+
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(catalog.read().getOpenTransactions())
+                        .extracting(OpenTransaction::id)
+                        .containsExactly(otherId));
+    }
+
+    private static final class TimeoutCatalog extends AbstractCatalog {
+        private final boolean appliesFailedRecord;
+        private boolean failsNextRecord;
+        private CatalogRecord failedRecord = CatalogRecord.getDefaultInstance();
+
+        TimeoutCatalog(boolean appliesFailedRecord) {
+            super(0);
+            this.appliesFailedRecord = appliesFailedRecord;
+            startSession();
+            execute(CatalogCommands.createCluster("test-cluster", 1, "verifier"));
+        }
+
+        @Override
+        protected synchronized void appendRecord(CatalogRecord record) {
+            if (!failsNextRecord || appliesFailedRecord) {
+                publishState(CatalogStateMachine.applyRecord(read(), record, 1, read().getLogIndex() + 1));
+            }
+            if (failsNextRecord) {
+                failsNextRecord = false;
+                failedRecord = record;
+                throw new ArimadbException(ErrorCode.OUTCOME_UNKNOWN, "timeout");
+            }
+        }
+
+        @Override
+        public CatalogState read() {
+            return getLocalState();
+        }
+
+        @Override
+        public void addLeaderService(LeaderService service) {}
+
+        @Override
+        public OptionalInt getLeaderId() {
+            return OptionalInt.of(0);
+        }
+    }
+}

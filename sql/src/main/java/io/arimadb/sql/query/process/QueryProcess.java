@@ -1,0 +1,139 @@
+package io.arimadb.sql.query.process;
+
+import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A child JVM that runs a {@link QueryServer}. Thread-safe. */
+final class QueryProcess {
+    static final int MAX_STATEMENT_COUNT = 256;
+
+    /** DuckDB's own limit, plus the JVM and whatever DuckDB allocates without counting it. */
+    static final int MAX_RESIDENT_MIB = 1536;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(QueryProcess.class);
+    private static final int MAX_HEAP_MIB = 384;
+    private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Pattern RESIDENT_KIB = Pattern.compile("VmRSS:\\s*(\\d+)");
+
+    private final Path directory;
+    private final Process process;
+    private volatile long residentMib;
+    private volatile @Nullable ArimadbException killReason;
+
+    /** Starts {@code mainClass} with this JVM's class path. */
+    QueryProcess(Class<?> mainClass) throws IOException {
+        directory = Files.createTempDirectory("arimadb-query-");
+        List<String> command = List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xms32m",
+                "-Xmx" + MAX_HEAP_MIB + "m",
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-CreateCoredumpOnCrash",
+                "-XX:-UsePerfData",
+                "-XX:ErrorFile=" + directory.resolve("crash.log"),
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName());
+        try {
+            process = new ProcessBuilder(command)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+        } catch (IOException e) {
+            QueryServer.deleteDirectory(directory);
+            throw e;
+        }
+    }
+
+    Path getSocketPath() {
+        return directory.resolve(QueryServer.SOCKET_NAME);
+    }
+
+    boolean isAlive() {
+        return killReason == null && process.isAlive();
+    }
+
+    /** Returns the size at the last {@link #enforceMemoryLimit}. */
+    long getResidentMib() {
+        return residentMib;
+    }
+
+    /** Kills the process if it is over {@link #MAX_RESIDENT_MIB}. Only Linux has the file that gives its size. */
+    void enforceMemoryLimit() {
+        try {
+            Matcher matcher = RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")));
+            residentMib = matcher.find() ? Long.parseLong(matcher.group(1)) >> 10 : 0;
+        } catch (IOException _) {
+            return;
+        }
+        if (residentMib > MAX_RESIDENT_MIB) {
+            killProcess("memory", createMemoryError("memory limit of " + MAX_RESIDENT_MIB));
+        }
+    }
+
+    void killAfterCancellation() {
+        killProcess(
+                "cancellation",
+                new ArimadbException(
+                        ErrorCode.INSUFFICIENT_RESOURCES,
+                        "the query process was killed because another statement in it ignored its cancellation; retry the query"));
+    }
+
+    /** Ends the process, if it still runs, and deletes its files. */
+    void closeProcess() {
+        process.destroyForcibly();
+        var _ = Futures.getUnchecked(process.onExit());
+        QueryServer.deleteDirectory(directory);
+    }
+
+    /** Returns the error of a statement whose connection failed with {@code cause}. */
+    ArimadbException describeFailure(Exception cause) {
+        boolean hasExited = killReason == null && Blocking.waitUntilDone(process.onExit(), EXIT_TIMEOUT);
+        ArimadbException reason = killReason;
+        if (reason != null) {
+            return new ArimadbException(reason.getCode(), reason.getMessage());
+        }
+        if (hasExited && process.exitValue() == OUT_OF_MEMORY_EXIT_CODE) {
+            return createMemoryError("heap limit of " + MAX_HEAP_MIB);
+        }
+        String message = hasExited
+                ? "the query process exited with code " + process.exitValue()
+                : "cannot reach the query process: " + cause.getMessage();
+        LOGGER.warn("A query failed: {}", message);
+        return new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, message, cause);
+    }
+
+    private static ArimadbException createMemoryError(String limit) {
+        return new ArimadbException(
+                ErrorCode.OUT_OF_MEMORY,
+                "the query process exceeded its %s MiB; restrict the query's time range, simplify it, or close open cursors"
+                        .formatted(limit));
+    }
+
+    private synchronized void killProcess(String cause, ArimadbException reason) {
+        if (isAlive()) {
+            killReason = reason;
+            process.destroyForcibly();
+            Metrics.counter("arimadb.sql.query.process.kills", "cause", cause).increment();
+            LOGGER.info("Killed query process {}; the cause is {}", process.pid(), cause);
+        }
+    }
+}

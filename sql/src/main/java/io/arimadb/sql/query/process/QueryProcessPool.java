@@ -1,0 +1,284 @@
+package io.arimadb.sql.query.process;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BackgroundLoop;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Assigns statements to query processes. A process serves one user's open statements, so that its memory limit or its
+ * end affects nobody else, and is free for anyone after the last of them. Users share processes only when the pool is
+ * at its maximum size and all are in use. Thread-safe. See journal/query-processes.md.
+ */
+public final class QueryProcessPool implements AutoCloseable {
+    private static final int MIN_PROCESS_COUNT = 2;
+    private static final int MAX_PROCESS_COUNT = 16;
+    private static final Duration MONITOR_INTERVAL = Duration.ofMillis(20);
+
+    /** The pool grows when no process has been free for this long. Shorter waits are cheaper than starting a JVM. */
+    private static final Duration GROWTH_DELAY = Duration.ofMillis(100);
+
+    private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STATEMENT_SLOT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Further queries of tables queue, since together they would reach the memory limit. An idle cursor does not count. */
+    private static final int MAX_ACTIVE_TABLE_QUERY_COUNT = 16;
+
+    private static final Duration IDLE_DELAY = Duration.ofMillis(250);
+
+    /** A free process of this size is replaced, since native allocators do not return all memory. */
+    private static final int MAX_IDLE_RESIDENT_MIB = QueryProcess.MAX_RESIDENT_MIB / 2;
+
+    private final Class<?> mainClass;
+    private final int maxProcessCount;
+    private final List<Member> members = new ArrayList<>();
+
+    /** Users who lost a process that has no replacement yet. They do not get the last free one. */
+    private final Set<String> restrictedUsers = new HashSet<>();
+
+    private final BackgroundLoop monitor;
+    private int targetProcessCount = MIN_PROCESS_COUNT;
+    private long lastFreeNanos = System.nanoTime();
+    private boolean isClosed;
+
+    private static final class Member {
+        final QueryProcess process;
+        final List<Lease> leases = new ArrayList<>();
+        boolean isReady;
+
+        Member(QueryProcess process) {
+            this.process = process;
+        }
+
+        boolean isUsable() {
+            return isReady && process.isAlive() && leases.stream().noneMatch(lease -> lease.isCanceled);
+        }
+
+        boolean isFree() {
+            return leases.isEmpty() && isUsable();
+        }
+
+        boolean canStart(boolean readsTables) {
+            return hasSlot()
+                    && (!readsTables || leases.stream().filter(Lease::isActive).count() < MAX_ACTIVE_TABLE_QUERY_COUNT);
+        }
+
+        boolean hasSlot() {
+            return leases.size() < QueryProcess.MAX_STATEMENT_COUNT;
+        }
+    }
+
+    /** One open statement's use of a process. */
+    final class Lease {
+        private final Member member;
+        private final String user;
+        private final boolean readsTables;
+        private volatile boolean isCanceled;
+        private volatile boolean isComputing = true;
+        private volatile long lastResultNanos;
+
+        private Lease(Member member, String user, boolean readsTables) {
+            this.member = member;
+            this.user = user;
+            this.readsTables = readsTables;
+        }
+
+        QueryProcess getProcess() {
+            return member.process;
+        }
+
+        boolean isComputing() {
+            return isComputing;
+        }
+
+        void setComputing(boolean computing) {
+            lastResultNanos = System.nanoTime();
+            isComputing = computing;
+        }
+
+        private boolean isActive() {
+            return readsTables && (isComputing || System.nanoTime() - lastResultNanos < IDLE_DELAY.toNanos());
+        }
+
+        /** Keeps new statements out of the process until the release, since it may have to be killed. */
+        void markCanceled() {
+            isCanceled = true;
+        }
+
+        void releaseProcess() {
+            removeLease(this);
+        }
+    }
+
+    /** Starts processes of {@code mainClass}, which calls {@link QueryServer#serveStatements}, in the background. */
+    public QueryProcessPool(Class<?> mainClass) {
+        this.mainClass = mainClass;
+        // The heap is 30% of memory by default, so processes at their limit take another 45%.
+        maxProcessCount =
+                Math.clamp(Math.round(Runtime.getRuntime().maxMemory() / 0x1p30), MIN_PROCESS_COUNT, MAX_PROCESS_COUNT);
+        monitor = BackgroundLoop.start("query-process-monitor", MONITOR_INTERVAL, this::monitorProcesses);
+    }
+
+    synchronized Lease acquireProcess(String user, boolean readsTables) {
+        long startNanos = System.nanoTime();
+        while (!isClosed) {
+            Optional<Member> own = findOwnProcess(user, readsTables);
+            Optional<Member> chosen =
+                    own.isPresent() ? own.filter(member -> member.canStart(readsTables)) : chooseProcess(user);
+            if (chosen.isPresent()) {
+                Lease lease = new Lease(chosen.get(), user, readsTables);
+                chosen.get().leases.add(lease);
+                return lease;
+            }
+            boolean isFull = own.map(member -> !member.hasSlot())
+                    .orElseGet(() -> isAtMaximum() && members.stream().noneMatch(Member::hasSlot));
+            Duration remaining =
+                    (isFull ? STATEMENT_SLOT_TIMEOUT : QUEUE_TIMEOUT).minusNanos(System.nanoTime() - startNanos);
+            if (!remaining.isPositive()) {
+                throw createRefusal(user, isFull, own.isPresent());
+            }
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, Math.min(remaining.toNanos(), IDLE_DELAY.toNanos()));
+            } catch (InterruptedException e) {
+                throw Blocking.toCanceled(e);
+            }
+        }
+        throw new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator is shutting down");
+    }
+
+    @Override
+    public void close() {
+        monitor.close();
+        synchronized (this) {
+            isClosed = true;
+            members.forEach(member -> member.process.closeProcess());
+            notifyAll();
+        }
+    }
+
+    private static ArimadbException createRefusal(String user, boolean isFull, boolean hasProcess) {
+        if (!isFull && !hasProcess) {
+            return new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "no query process started within %d s; see the coordinator's log"
+                            .formatted(QUEUE_TIMEOUT.toSeconds()));
+        }
+        String limit = isFull
+                ? QueryProcess.MAX_STATEMENT_COUNT + " open queries and cursors"
+                : MAX_ACTIVE_TABLE_QUERY_COUNT + " running queries of tables";
+        return new ArimadbException(
+                ErrorCode.INSUFFICIENT_RESOURCES,
+                "the query process of user \"%s\" has reached the limit of %s".formatted(user, limit));
+    }
+
+    private Optional<Member> findOwnProcess(String user, boolean readsTables) {
+        return members.stream()
+                .filter(member -> member.leases.stream()
+                        .anyMatch(lease -> lease.user.equals(user) && lease.readsTables == readsTables))
+                .filter(Member::isUsable)
+                .findFirst();
+    }
+
+    private Optional<Member> chooseProcess(String user) {
+        List<Member> free = members.stream().filter(Member::isFree).toList();
+        if (isRestricted(user)) {
+            return free.stream().skip(1).findFirst();
+        }
+        if (!free.isEmpty() || !isAtMaximum()) {
+            return free.stream().findFirst();
+        }
+        return members.stream()
+                .filter(member -> member.isUsable() && member.hasSlot())
+                .min(Comparator.comparingLong(member -> member.process.getResidentMib()));
+    }
+
+    private boolean isRestricted(String user) {
+        return restrictedUsers.contains(user)
+                || members.stream()
+                        .flatMap(member -> member.leases.stream())
+                        .anyMatch(lease -> lease.isCanceled && lease.user.equals(user));
+    }
+
+    /** Returns whether waiting would not bring another process. */
+    private boolean isAtMaximum() {
+        return members.size() == maxProcessCount && members.stream().allMatch(member -> member.isReady);
+    }
+
+    private synchronized void removeLease(Lease lease) {
+        lease.member.leases.remove(lease);
+        if (!lease.member.process.isAlive() && members.contains(lease.member)) {
+            restrictedUsers.add(lease.user);
+        } else if (lease.member.leases.isEmpty()) {
+            lastFreeNanos = System.nanoTime();
+        }
+        notifyAll();
+    }
+
+    private void monitorProcesses() throws IOException {
+        listProcessesToMeasure().forEach(QueryProcess::enforceMemoryLimit);
+        List<Member> ended = removeEndedMembers();
+        ended.forEach(member -> member.process.closeProcess());
+        if (ended.stream().anyMatch(member -> !member.isReady)) {
+            throw new IOException("a query process exited during its start");
+        }
+        if (needsProcess()) {
+            addMember(new Member(new QueryProcess(mainClass)));
+        }
+    }
+
+    private synchronized List<QueryProcess> listProcessesToMeasure() {
+        return members.stream()
+                .filter(member -> !member.leases.isEmpty() || isOversized(member))
+                .map(member -> member.process)
+                .toList();
+    }
+
+    private static boolean isOversized(Member member) {
+        return member.process.getResidentMib() > MAX_IDLE_RESIDENT_MIB;
+    }
+
+    private synchronized List<Member> removeEndedMembers() {
+        boolean hasSpare = members.stream().filter(Member::isFree).count() > 1;
+        List<Member> ended = members.stream()
+                .filter(member -> !member.process.isAlive() || (hasSpare && member.isFree() && isOversized(member)))
+                .toList();
+        ended.forEach(member -> member.leases.forEach(lease -> restrictedUsers.add(lease.user)));
+        members.removeAll(ended);
+        return ended;
+    }
+
+    /** Processes start one at a time, which leaves cores to the coordinator. */
+    private synchronized boolean needsProcess() {
+        for (Member member : members) {
+            if (!member.isReady) {
+                if (!Files.exists(member.process.getSocketPath())) {
+                    return false;
+                }
+                member.isReady = true;
+                lastFreeNanos = System.nanoTime();
+                restrictedUsers.clear();
+                notifyAll();
+            }
+        }
+        if (members.stream().anyMatch(Member::isFree)) {
+            lastFreeNanos = System.nanoTime();
+        } else if (System.nanoTime() - lastFreeNanos > GROWTH_DELAY.toNanos()) {
+            targetProcessCount = Math.clamp(members.size() + 1L, targetProcessCount, maxProcessCount);
+        }
+        return members.size() < targetProcessCount;
+    }
+
+    private synchronized void addMember(Member member) {
+        members.add(member);
+    }
+}

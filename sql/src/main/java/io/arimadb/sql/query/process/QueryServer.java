@@ -1,0 +1,85 @@
+package io.arimadb.sql.query.process;
+
+import com.google.common.collect.ImmutableList;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
+import io.arimadb.sql.query.duckdb.ScalarFunction;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The main loop of a query process. It listens in its temporary directory, which is private to it and its coordinator. */
+public final class QueryServer {
+    static final String SOCKET_NAME = "socket";
+
+    private static final String WARM_UP_SQL = "SELECT json_serialize_sql($1::VARCHAR)::VARCHAR, [1.5], 1 FROM range(2)";
+
+    private QueryServer() {}
+
+    /** Serves until the coordinator has exited. The arguments are those of {@link EmbeddedDatabase}. */
+    public static void serveStatements(
+            List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName)
+            throws IOException {
+        Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+        Thread.ofPlatform().daemon().start(() -> haltAfterCoordinator(directory));
+        List<ScalarFunction> allFunctions = ImmutableList.<ScalarFunction>builder()
+                .addAll(functions)
+                .add(ServedStatement.SIGNAL_SESSION)
+                .build();
+        Executor executor = Executors.newCachedThreadPool(Thread.ofPlatform()
+                .name("statement-", 1)
+                .stackSize(QueryEngine.THREAD_STACK_BYTES)
+                .daemon()
+                .factory());
+        try (EmbeddedDatabase database = new EmbeddedDatabase(allFunctions, setupScript, sourcesByName);
+                ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            // The driver has extracted its native library here.
+            deleteFiles(directory);
+            try (RowCursor cursor =
+                    database.executeQuery(WARM_UP_SQL, _ -> "SELECT 1", sourcesByName, ZoneOffset.UTC)) {
+                cursor.next();
+            }
+            // The final name tells the coordinator that connections are accepted.
+            Path boundPath = directory.resolve("bound");
+            listener.bind(UnixDomainSocketAddress.of(boundPath), QueryProcess.MAX_STATEMENT_COUNT);
+            Files.move(boundPath, directory.resolve(SOCKET_NAME));
+            while (true) {
+                executor.execute(new ServedStatement(database, listener.accept()));
+            }
+        }
+    }
+
+    /** Deletes a query process's directory as far as possible. Both processes may do so at once. */
+    static void deleteDirectory(Path directory) {
+        deleteFiles(directory);
+        var _ = directory.toFile().delete();
+    }
+
+    private static void deleteFiles(Path directory) {
+        Stream.ofNullable(directory.toFile().listFiles()).flatMap(Stream::of).forEach(File::delete);
+    }
+
+    /** The kernel closes the other end of standard input however the coordinator exits. */
+    private static void haltAfterCoordinator(Path directory) {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // A broken pipe means the same as its end.
+        }
+        deleteDirectory(directory);
+        Runtime.getRuntime().halt(0);
+    }
+}

@@ -1,0 +1,49 @@
+package io.arimadb.sql.query.process;
+
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Database;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a session's statements in query processes.
+ *
+ * @param readsTables keeps a user's queries of tables apart from that user's searches and status queries
+ */
+public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryContext context, boolean readsTables)
+        implements Database {
+    @Override
+    public List<ResultColumn> describeQuery(String sql, Function<String, ScanSource> sourcesByName) {
+        try (RemoteStatement statement = openStatement(_ -> null, sourcesByName)) {
+            return statement.callProcess(Message.of(MessageType.DESCRIBE, sql)).getColumns(0);
+        }
+    }
+
+    @Override
+    public RowCursor executeQuery(
+            String sql,
+            Function<String, @Nullable String> parametersByName,
+            Function<String, ScanSource> sourcesByName,
+            ZoneId timeZone) {
+        RemoteStatement statement = openStatement(parametersByName, sourcesByName);
+        try {
+            var _ = statement.callProcess(Message.of(MessageType.EXECUTE, sql, timeZone.getId()));
+            return statement;
+        } catch (RuntimeException | Error e) {
+            statement.close();
+            throw e;
+        }
+    }
+
+    private RemoteStatement openStatement(
+            Function<String, @Nullable String> parametersByName, Function<String, ScanSource> sourcesByName) {
+        return new RemoteStatement(
+                pool.acquireProcess(context.getUser(), readsTables), context, budget, parametersByName, sourcesByName);
+    }
+}

@@ -1,0 +1,191 @@
+package io.arimadb.sql.query.process;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.protocol.ConnectionException;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Scan;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.RowBatchCodec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's end of one statement in a query process. While it waits for a result, it serves the statement's scans. */
+final class RemoteStatement implements RowCursor {
+    /** How long a statement may take to stop before its process is killed. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Covers a message, its boxed values, and their copies in the client's format. */
+    private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 8;
+
+    private static final int MAX_UNRESERVED_MESSAGE_BYTES = 16 << 10;
+
+    private final QueryProcessPool.Lease lease;
+    private final QueryContext context;
+    private final MemoryBudget.Reservation reservation;
+    private final Function<String, @Nullable String> parametersByName;
+    private final Function<String, ScanSource> sourcesByName;
+    private final List<ScanSource> sources = new ArrayList<>();
+    private final List<OpenScan> scans = new ArrayList<>();
+    private final StatementConnection connection;
+    private Iterator<List<@Nullable Object>> rows = Collections.emptyIterator();
+    private List<@Nullable Object> row = List.of();
+
+    private boolean isClosed;
+
+    private record OpenScan(Scan scan, Supplier<Message> pageReader) {}
+
+    /** Takes ownership of {@code lease}. */
+    RemoteStatement(
+            QueryProcessPool.Lease lease,
+            QueryContext context,
+            MemoryBudget budget,
+            Function<String, @Nullable String> parametersByName,
+            Function<String, ScanSource> sourcesByName) {
+        this.lease = lease;
+        this.context = context;
+        this.reservation = budget.openReservation(context.getUser(), "a query result");
+        this.parametersByName = parametersByName;
+        this.sourcesByName = sourcesByName;
+        try {
+            connection = new StatementConnection(lease.getProcess().getSocketPath());
+        } catch (IOException e) {
+            lease.releaseProcess();
+            throw createFailure(e);
+        }
+    }
+
+    Message callProcess(Message request) {
+        lease.setComputing(true);
+        Message response = exchangeMessages(request);
+        while (response.type() != MessageType.RESULT && response.type() != MessageType.ERROR) {
+            response = exchangeMessages(handleRequest(response));
+        }
+        lease.setComputing(false);
+        if (response.type() == MessageType.ERROR) {
+            throw new ArimadbException(
+                    ErrorCode.valueOf(response.getValue(0, String.class)), response.getValue(1, String.class));
+        }
+        return response;
+    }
+
+    @Override
+    public boolean next() {
+        if (!rows.hasNext() && !isClosed) {
+            rows = callProcess(Message.of(MessageType.FETCH))
+                    .<List<@Nullable Object>>getList(0)
+                    .iterator();
+        }
+        boolean hasRow = rows.hasNext();
+        row = hasRow ? rows.next() : List.of();
+        return hasRow;
+    }
+
+    @Override
+    public @Nullable Object getValue(int columnIndex) {
+        return row.get(columnIndex);
+    }
+
+    /** A statement that is still computing is stopped in the background, so that its client gets the error at once. */
+    @Override
+    public void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        if (lease.isComputing()) {
+            lease.markCanceled();
+            Thread.startVirtualThread(this::stopStatement);
+        } else {
+            stopStatement();
+        }
+        reservation.close();
+        scans.forEach(open -> open.scan.close());
+    }
+
+    private void stopStatement() {
+        if (!connection.closeConnection(STOP_TIMEOUT)) {
+            lease.getProcess().killAfterCancellation();
+        }
+        lease.releaseProcess();
+    }
+
+    private Message exchangeMessages(Message message) {
+        Blocking.checkInterrupted();
+        try {
+            message.writeMessage(connection.writer);
+            return Message.readMessage(connection.reader, this::reserveMessage);
+        } catch (ConnectionException e) {
+            throw createFailure(e);
+        }
+    }
+
+    private void reserveMessage(int byteCount) {
+        long heapBytes = (long) byteCount * HEAP_BYTES_PER_MESSAGE_BYTE;
+        if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES && heapBytes > reservation.getByteCount()) {
+            reservation.resize(heapBytes, SqlLimits.MEMORY_TIMEOUT);
+        }
+    }
+
+    private ArimadbException createFailure(Exception cause) {
+        Blocking.checkInterrupted();
+        return lease.getProcess().describeFailure(cause);
+    }
+
+    private Message handleRequest(Message request) {
+        return switch (request.type()) {
+            case GET_PARAMETER ->
+                Message.of(MessageType.RESULT, parametersByName.apply(request.getValue(0, String.class)));
+            case BIND_SOURCE -> bindSource(sourcesByName.apply(request.getValue(0, String.class)));
+            case OPEN_SCAN ->
+                addScan(sources.get(request.getValue(0, Integer.class)).opener().apply(request.getList(1)));
+            case READ_SCAN ->
+                scans.get(request.getValue(0, Integer.class)).pageReader.get();
+            case SIGNAL_SESSION ->
+                Message.of(
+                        MessageType.RESULT,
+                        context.getSessionControl()
+                                .signalSession(request.getValue(0, Integer.class), request.getValue(1, Boolean.class)));
+            default -> throw new IllegalArgumentException("unexpected request " + request.type());
+        };
+    }
+
+    private Message bindSource(ScanSource source) {
+        sources.add(source);
+        return Message.of(
+                MessageType.RESULT,
+                sources.size() - 1,
+                source.estimatedRowCount(),
+                Message.encodeColumns(source.columns()));
+    }
+
+    private Message addScan(Scan scan) {
+        Iterator<RowBatch> batches = scan.findBatches().orElse(null);
+        scans.add(new OpenScan(scan, batches == null ? () -> readRows(scan.getRows()) : () -> readBatch(batches)));
+        return Message.of(MessageType.RESULT, scans.size() - 1, batches != null);
+    }
+
+    private static Message readRows(Iterator<List<@Nullable Object>> scannedRows) {
+        return scannedRows.hasNext()
+                ? Message.of(MessageType.RESULT, ValueCodec.collectPage(scannedRows::hasNext, scannedRows::next))
+                : Message.of(MessageType.RESULT);
+    }
+
+    private static Message readBatch(Iterator<RowBatch> batches) {
+        return batches.hasNext()
+                ? Message.of(MessageType.RESULT, (Object) RowBatchCodec.encode(batches.next()))
+                : Message.of(MessageType.RESULT);
+    }
+}

@@ -1,0 +1,171 @@
+package io.arimadb.sql.query.process;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.protocol.ConnectionException;
+import io.arimadb.sql.protocol.MessageReader;
+import io.arimadb.sql.protocol.MessageWriter;
+import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
+import io.arimadb.sql.query.duckdb.ResultCursor;
+import io.arimadb.sql.query.duckdb.ScalarFunction;
+import io.arimadb.sql.query.duckdb.Scan;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.codec.RowBatchCodec;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The query process's end of one statement. The end of the coordinator's stream cancels the statement, and closing the
+ * connection confirms that its memory is free.
+ */
+final class ServedStatement implements Runnable {
+    private static final ScopedValue<ServedStatement> CURRENT = ScopedValue.newInstance();
+
+    static final ScalarFunction SIGNAL_SESSION = new ScalarFunction(
+            "signal_session",
+            List.of(PgType.INT4, PgType.BOOL),
+            PgType.BOOL,
+            true,
+            (arguments, _) -> CURRENT.get()
+                    .callCoordinator(MessageType.SIGNAL_SESSION, arguments)
+                    .getValue(0, Boolean.class));
+
+    private final EmbeddedDatabase database;
+    private final SocketChannel channel;
+    private final MessageWriter writer;
+    private final BlockingQueue<Message> received = new LinkedBlockingQueue<>();
+    private @Nullable ResultCursor cursor;
+    private @Nullable Thread servingThread;
+
+    ServedStatement(EmbeddedDatabase database, SocketChannel channel) {
+        this.database = database;
+        this.channel = channel;
+        this.writer = new MessageWriter(Channels.newOutputStream(channel));
+    }
+
+    @Override
+    public void run() {
+        setServingThread(Thread.currentThread());
+        Thread.startVirtualThread(this::receiveMessages);
+        try (channel) {
+            ScopedValue.where(CURRENT, this).run(this::serveRequests);
+        } catch (IOException | ConnectionException | ArimadbException _) {
+            // The coordinator has ended the statement.
+        } finally {
+            setServingThread(null);
+        }
+    }
+
+    private synchronized void setServingThread(@Nullable Thread thread) {
+        servingThread = thread;
+    }
+
+    private void receiveMessages() {
+        MessageReader reader = new MessageReader(Channels.newInputStream(channel));
+        try {
+            while (true) {
+                received.add(Message.readMessage(reader, _ -> {}));
+            }
+        } catch (ConnectionException _) {
+            cancelStatement();
+        }
+    }
+
+    private synchronized void cancelStatement() {
+        if (servingThread != null) {
+            servingThread.interrupt();
+        }
+    }
+
+    private void serveRequests() {
+        try {
+            while (true) {
+                Message response = handleRequest(takeMessage());
+                // A write by an interrupted thread would close the connection before the cursor.
+                Blocking.checkInterrupted();
+                response.writeMessage(writer);
+            }
+        } finally {
+            if (cursor != null) {
+                cursor.close();
+            }
+        }
+    }
+
+    private Message handleRequest(Message request) {
+        try {
+            return switch (request.type()) {
+                case DESCRIBE ->
+                    Message.of(
+                            MessageType.RESULT,
+                            Message.encodeColumns(
+                                    database.describeQuery(request.getValue(0, String.class), this::bindSource)));
+                case EXECUTE -> {
+                    cursor = database.executeQuery(
+                            request.getValue(0, String.class),
+                            name -> (String) callCoordinator(MessageType.GET_PARAMETER, name)
+                                    .values()
+                                    .getFirst(),
+                            this::bindSource,
+                            ZoneId.of(request.getValue(1, String.class)));
+                    yield Message.of(MessageType.RESULT);
+                }
+                case FETCH -> Message.of(MessageType.RESULT, fetchRows(requireNonNull(cursor)));
+                default -> throw new IllegalArgumentException("unexpected request " + request.type());
+            };
+        } catch (ArimadbException e) {
+            return Message.of(MessageType.ERROR, e.getCode().name(), e.getMessage());
+        } catch (RuntimeException e) {
+            return Message.of(MessageType.ERROR, ErrorCode.INTERNAL_ERROR.name(), "internal error: " + e);
+        }
+    }
+
+    /** Stays within one chunk, so that rows do not wait for later ones. */
+    private static List<List<@Nullable Object>> fetchRows(ResultCursor rows) {
+        rows.fillBuffer();
+        return ValueCodec.collectPage(rows::hasBufferedRow, rows::readRow);
+    }
+
+    private ScanSource bindSource(String name) {
+        Message source = callCoordinator(MessageType.BIND_SOURCE, name);
+        return new ScanSource(
+                source.getColumns(2),
+                source.getValue(1, Long.class),
+                columnIndexes -> openScan(source.getValue(0, Integer.class), columnIndexes));
+    }
+
+    private Scan openScan(int sourceIndex, List<Integer> columnIndexes) {
+        Message scan = callCoordinator(MessageType.OPEN_SCAN, sourceIndex, columnIndexes);
+        Stream<Message> pages = Stream.generate(
+                        () -> callCoordinator(MessageType.READ_SCAN, scan.getValue(0, Integer.class)))
+                .takeWhile(page -> !page.values().isEmpty());
+        return scan.getValue(1, Boolean.class)
+                ? Scan.ofBatches(pages.map(page -> RowBatchCodec.decode(page.getValue(0, byte[].class))))
+                : Scan.ofRows(pages.flatMap(page -> page.<List<@Nullable Object>>getList(0).stream()));
+    }
+
+    private Message callCoordinator(MessageType type, Object... values) {
+        Blocking.checkInterrupted();
+        Message.of(type, values).writeMessage(writer);
+        return takeMessage();
+    }
+
+    private Message takeMessage() {
+        try {
+            return received.take();
+        } catch (InterruptedException e) {
+            throw Blocking.toCanceled(e);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.arimadb.sql.session;
+
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlTestBase;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Small versions of {@code arimadb bench overload}: an analyst is at a limit, and the administrator is not affected. */
+class OverloadTest extends SqlTestBase {
+    private static final String USER = "overload_analyst";
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final EmbeddedCluster cluster = EmbeddedCluster.getShared();
+    private final MemoryBudget budget = cluster.getCoordinator().getMemoryBudget();
+    private Connection analyst;
+
+    @BeforeEach
+    void connectAnalyst() throws SQLException {
+        analyst = cluster.connectAnalyst(cluster.getPort(), USER);
+    }
+
+    @AfterEach
+    void checkThatAllMemoryIsReleased() throws SQLException {
+        analyst.close();
+        connection.close();
+        await().atMost(TIMEOUT).until(() -> budget.getReservedBytes() == 0);
+    }
+
+    @Test
+    void largeStatementQueuesAndCanTimeOut() throws Exception {
+        execute(analyst, "CREATE TABLE t (ts int)");
+        String insert = IntStream.range(0, 5000)
+                .mapToObj(key -> "(" + key + ")")
+                .collect(joining(",", "INSERT INTO t VALUES ", ""));
+        FutureTask<Integer> queued = new FutureTask<>(() -> execute(analyst, insert));
+        try (var _ = budget.reserveBytes(USER, "a test", budget.getMaxShareBytes(), TIMEOUT)) {
+            execute(analyst, "SET statement_timeout = 100");
+            assertSqlError("57014", () -> execute(analyst, insert));
+            execute(analyst, "RESET statement_timeout");
+            assertThat(execute(insert)).isEqualTo(5000);
+            Thread.startVirtualThread(queued);
+            await().atMost(TIMEOUT).until(() -> budget.getWaitingCount() == 1);
+        }
+        assertThat(queued.get()).isEqualTo(5000);
+    }
+
+    @Test
+    void cursorPastTheShareIsRefusedWithTheLimit() throws SQLException {
+        execute("SELECT arima_generate('t', 100000)");
+        execute(analyst, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY ts; FETCH 1 FROM c");
+        assertThat(budget.getReservedBytes()).isPositive();
+        try (var _ =
+                budget.reserveBytes(USER, "a test", budget.getMaxShareBytes() - budget.getReservedBytes(), TIMEOUT)) {
+            assertSqlError("53200", () -> execute(analyst, "DECLARE d CURSOR FOR SELECT * FROM t ORDER BY ts"))
+                    .hasMessageContainingAll("a table scan", USER, "memory budget");
+            assertThat(queryRows("SELECT count(DISTINCT ts) FROM t")).containsExactly("100000");
+        }
+    }
+
+    @Test
+    void statementPastTheProcessLimitEndsOnlyItsProcess() throws SQLException {
+        execute("BEGIN; DECLARE c CURSOR FOR SELECT g * 2 FROM generate_series(1, 1000000) g");
+        assertSqlError(
+                        "53200",
+                        () -> execute(
+                                analyst,
+                                "SELECT count(*) FROM (SELECT generate_series(g, g + 999998) FROM generate_series(1, 50000) g) s"))
+                .hasMessageContaining("limit of");
+        assertThat(queryRows("FETCH 5000 FROM c")).hasSize(5000);
+        assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
+    }
+
+    @Test
+    void statementThatIgnoresInterruptsEndsAtItsTimeout() throws SQLException {
+        execute("BEGIN; DECLARE c CURSOR FOR SELECT g * 2 FROM generate_series(1, 1000000) g");
+        execute(analyst, "SET statement_timeout = '1s'");
+        // This search is quadratic, and DuckDB checks for an interrupt only after a chunk of 2,048 rows.
+        assertSqlError(
+                "57014",
+                () -> execute(
+                        analyst,
+                        "SELECT strpos(repeat('a', 1000000) || g, repeat('a', 500000) || 'b') FROM generate_series(1, 2048) g"));
+        execute(analyst, "RESET statement_timeout");
+        assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
+        assertThat(queryRows("FETCH 5000 FROM c")).hasSize(5000);
+    }
+
+    @Test
+    void statusConditionSelectsTheSameFitsAsAFilter() throws SQLException {
+        execute("SELECT arima_generate('t', 100)");
+        execute("SELECT * FROM arima_fit('t', 'value', '(1,0,0)')");
+        String sql = "SELECT count(*) FROM arima_fits WHERE source_table = 't' AND ";
+        assertThat(queryRows(sql + "status = 'running'")).containsExactly("0");
+        assertThat(queryRows(sql + "(status = 'running' OR status = 'complete')"))
+                .isEqualTo(queryRows(sql + "status = 'complete'"))
+                .doesNotContain("0");
+    }
+}
