@@ -33,6 +33,9 @@ is usually on the same paused worker, and that read waited for its own hedge. Si
 | Avoided when the job ends | 0.052 | 0.060 | 0.600 |
 | Avoided at once | 0.052 | 0.056 | 0.198 |
 
+With six real workers on one machine and 2e7 rows, warm searches took 0.08 to 0.11 s. One during which a worker was paused took
+0.20, 0.24 and 0.21 s, and one after a kill 0.27 s.
+
 **Messages are cut short, not split in advance.** Only the worker knows the size of a task's output. It stops at 16 MiB, and the
 scheduler already assigns again whatever a reply lacks.
 
