@@ -6,6 +6,7 @@ import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.coordinator.fit.CatalogFitService;
+import io.arimadb.coordinator.fit.CrashHistory;
 import io.arimadb.coordinator.fit.EstimatorWarmUp;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.layout.SeriesProvider;
@@ -58,7 +59,8 @@ public final class Coordinator implements AutoCloseable {
                     workerDirectory.getScheduler(),
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
                     epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, epoch),
-                    config.fitWaitTimeout());
+                    config.fitWaitTimeout(),
+                    new CrashHistory(config.dataDirectory()));
             services.add(fits.getRpcService());
             closeActions.push(EstimatorWarmUp.schedule(catalog)::close);
 

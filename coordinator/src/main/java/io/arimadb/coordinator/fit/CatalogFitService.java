@@ -53,10 +53,11 @@ public final class CatalogFitService implements FitService {
             Scheduler scheduler,
             IntFunction<Channel> coordinatorChannels,
             LongFunction<SeriesSource> seriesSourceFactory,
-            Duration waitTimeout) {
+            Duration waitTimeout,
+            CrashHistory crashHistory) {
         this.catalog = catalog;
         driver = new DriverClient(catalog, scheduler, coordinatorChannels);
-        host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout);
+        host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory);
         catalog.addLeaderService(host);
     }
 

@@ -28,6 +28,7 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
     private final DriverClient client;
     private final LongFunction<SeriesSource> seriesSourceFactory;
     private final Duration waitTimeout;
+    private final CrashHistory crashHistory;
     private volatile @Nullable Leadership leadership;
 
     private record Leadership(FitDriver driver, SeriesSource seriesSource, ExecutorService analysisThreads) {}
@@ -36,18 +37,20 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
             Catalog catalog,
             DriverClient client,
             LongFunction<SeriesSource> seriesSourceFactory,
-            Duration waitTimeout) {
+            Duration waitTimeout,
+            CrashHistory crashHistory) {
         this.catalog = catalog;
         this.client = client;
         this.seriesSourceFactory = seriesSourceFactory;
         this.waitTimeout = waitTimeout;
+        this.crashHistory = crashHistory;
     }
 
     @Override
     public Catalog.Registration start(long epoch) {
         SeriesSource seriesSource = seriesSourceFactory.apply(epoch);
         Leadership started = new Leadership(
-                new FitDriver(catalog, epoch, seriesSource, waitTimeout),
+                new FitDriver(catalog, epoch, seriesSource, waitTimeout, crashHistory),
                 seriesSource,
                 Executors.newVirtualThreadPerTaskExecutor());
         leadership = started;

@@ -45,6 +45,7 @@ final class FitDriver implements AutoCloseable {
     private final Catalog catalog;
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
+    private final CrashHistory crashHistory;
     private final OutcomeCommitter committer;
     private final SearchQueue queue = new SearchQueue();
     private final Map<Long, RunningSearch> runningSearches = new ConcurrentHashMap<>();
@@ -61,10 +62,11 @@ final class FitDriver implements AutoCloseable {
         }
     }
 
-    FitDriver(Catalog catalog, long epoch, SeriesSource seriesSource, Duration waitTimeout) {
+    FitDriver(Catalog catalog, long epoch, SeriesSource seriesSource, Duration waitTimeout, CrashHistory crashHistory) {
         this.catalog = catalog;
         this.seriesSource = seriesSource;
         this.waitTimeout = waitTimeout;
+        this.crashHistory = crashHistory;
         committer = new OutcomeCommitter(catalog, epoch);
         subscription = catalog.addChangeListener(_ -> wakeups.release());
         scheduler = BackgroundLoop.start("fit-scheduler", Duration.ZERO, this::runRound);
@@ -102,6 +104,7 @@ final class FitDriver implements AutoCloseable {
     private void scheduleSearches(CatalogState state) {
         PSortedMap<Long, TableSnapshot> snapshots = state.getPinnedSnapshots();
         stopSearchesExcept(snapshots.keySet());
+        crashHistory.retainScores(snapshots.keySet().stream().map(state::getSearch));
         snapshots.tailMap(lastQueuedSearchId, false).forEach((searchId, table) -> {
             long rowCount =
                     table.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
@@ -112,7 +115,7 @@ final class FitDriver implements AutoCloseable {
                     table.id(),
                     rowCount,
                     search.getRunningFitIds().size(),
-                    false));
+                    crashHistory.isSuspect(search)));
             lastQueuedSearchId = searchId;
         });
         SearchQueue.Load load = new SearchQueue.Load();
@@ -120,10 +123,12 @@ final class FitDriver implements AutoCloseable {
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
             Search search = state.getSearch(entry.searchId());
             try {
+                crashHistory.recordStart(search);
                 RunningSearch running = startSearch(entry, search, requireNonNull(snapshots.get(search.id())));
                 runningSearches.put(search.id(), running);
                 load.addFits(entry, running.getThreadCount());
             } catch (RuntimeException | Error e) {
+                crashHistory.recordStop(search);
                 failSearch(search, e);
             }
         }
@@ -170,6 +175,7 @@ final class FitDriver implements AutoCloseable {
             if (!unfinishedIds.contains(searchId)) {
                 runningSearches.remove(searchId);
                 search.threads().forEach(Thread::interrupt);
+                crashHistory.recordStop(search.search());
             }
         });
     }

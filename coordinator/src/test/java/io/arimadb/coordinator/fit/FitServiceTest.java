@@ -30,6 +30,7 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +40,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class FitServiceTest {
     private static final TimeGrid ROW_INDEX_GRID = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
@@ -52,13 +54,14 @@ class FitServiceTest {
     private CatalogFitService fits;
 
     @BeforeEach
-    void startService() {
+    void startService(@TempDir Path dataDirectory) {
         fits = new CatalogFitService(
                 catalog,
                 new WorkerDirectory(channels).getScheduler(),
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
                 _ -> source,
-                TIMEOUT);
+                TIMEOUT,
+                new CrashHistory(dataDirectory));
         server = RpcServer.start("127.0.0.1", 0, null, List.of(fits.getRpcService()));
         createTable("load", 1000);
     }
