@@ -48,7 +48,13 @@ public final class ChunkEvaluation {
         // Lanes that are not several times longer than their state cost more in boundaries than they save.
         if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()) {
             Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format));
-            lanes = new LaneIteration(task, graph, laneSweep, rows.getLaneLength(), firstRow, startState);
+            lanes = new LaneIteration(
+                    new LaneStateCache(rows.getValues(), task, input),
+                    graph,
+                    laneSweep,
+                    rows.getLaneLength(),
+                    firstRow,
+                    startState);
         } else {
             lanes = null;
         }

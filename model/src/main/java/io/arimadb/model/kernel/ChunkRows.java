@@ -29,6 +29,10 @@ final class ChunkRows {
                 : new ChunkRows(values, suffix);
     }
 
+    ChunkValues getValues() {
+        return values;
+    }
+
     int getRowCount() {
         return values.getRowCount();
     }

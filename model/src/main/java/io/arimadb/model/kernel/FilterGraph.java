@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A recurrence's programs and the layout of its state, which is the recent values of each signal with feedback.
  *
  * @param sumKernels all filters and products
- * @param stateKernels all filters
+ * @param stateKernels all filters; the lanes of a common shape also compute the products, to use its precompiled loops
  * @param historyKernels the filters without feedback, whose lagged values follow from the preceding rows
  * @param maxLags the longest lag at which each signal is read
  */
@@ -103,21 +103,27 @@ record FilterGraph(
         maxLags[exact.getResidualSignal()] = shape.order().getMaLag();
         Stream.concat(steady.getProgram().streamOperands(), exact.getProgram().streamOperands())
                 .forEach(operand -> maxLags[operand.signal()] = Math.max(maxLags[operand.signal()], operand.lag()));
-        FilterGraph steadyGraph = buildGraph(steady, maxLags);
+        FilterGraph steadyGraph = buildGraph(steady, maxLags, shape);
         return new Variants(
-                steadyGraph, exact.getProgram().equals(steady.getProgram()) ? steadyGraph : buildGraph(exact, maxLags));
+                steadyGraph,
+                exact.getProgram().equals(steady.getProgram()) ? steadyGraph : buildGraph(exact, maxLags, shape));
     }
 
-    private static FilterGraph buildGraph(RecurrenceDefinition definition, int[] maxLags) {
+    private static FilterGraph buildGraph(RecurrenceDefinition definition, int[] maxLags, RecurrenceShape shape) {
         Program program = definition.getProgram();
         Map<Integer, StateBlock> blocks = layOutState(program.filters(), definition.getFeedbackFactors(), maxLags);
         List<Filter> historyFilters = program.filters().stream()
                 .filter(filter -> !blocks.containsKey(filter.signal()))
                 .toList();
+        ProgramKernels sumKernels = ProgramKernels.create(program, new LoopLayout(definition.getSections(), maxLags));
+        ProgramKernels stateKernels = ProgramKernels.createForFilters(program.filters(), maxLags);
         return new FilterGraph(
-                new ProgramKernels(program, maxLags),
-                new ProgramKernels(new Program(program.filters(), List.of()), maxLags),
-                new ProgramKernels(new Program(historyFilters, List.of()), maxLags),
+                sumKernels,
+                shape.isCommon()
+                        ? new ProgramKernels(
+                                stateKernels.program(), stateKernels.singleLane(), sumKernels.interleaved())
+                        : stateKernels,
+                ProgramKernels.createForFilters(historyFilters, maxLags),
                 definition.getSummands(),
                 definition.getResidualSignal(),
                 maxLags,

@@ -15,14 +15,16 @@ import java.util.stream.Collectors;
  * gradient of an ordinary order are one loop that reads each value once and stores nothing.
  */
 record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements Kernel {
-    /** AVX-512 has this many. On AVX2, a limit of 16 measured about the same: it trades spills for more loops. */
-    private static final int MAX_REGISTER_COUNT = 32;
+    /** AVX-512 has 32, and the count includes operands that need none. On AVX2, a lower limit trades spills for more loops. */
+    private static final int MAX_REGISTER_COUNT = 36;
 
     private static final LoadingCache<Loop.Shape, Loop> LOOPS =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build(LoopGenerator::generateLoop);
 
-    static FusedKernel create(Program program, int[] maxLags, int laneCount) {
-        List<Program> parts = splitProgram(program, laneCount);
+    static FusedKernel create(LoopLayout layout, int laneCount) {
+        List<Program> parts = layout.sections().stream()
+                .flatMap(section -> splitProgram(section, laneCount).stream())
+                .toList();
         Set<Integer> sharedSignals = parts.stream()
                 .flatMap(part ->
                         part.streamOperands().map(Operand::signal).filter(signal -> !part.definesSignal(signal)))
@@ -33,7 +35,7 @@ record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements 
         for (Program part : parts) {
             if (canFuse(part, laneCount)) {
                 FusedStage stage = new FusedStage(part, laneCount);
-                Loop.Shape shape = stage.createShape(sharedSignals, maxLags);
+                Loop.Shape shape = stage.createShape(sharedSignals, layout.maxLags());
                 stages.add(stage.bindLoop(shape, loops.computeIfAbsent(shape, LOOPS::get), productIndex));
             } else {
                 stages.add(Kernel.createGeneric(part, laneCount));

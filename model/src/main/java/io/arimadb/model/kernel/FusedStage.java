@@ -56,7 +56,13 @@ final class FusedStage {
                 storedSignals.add(number);
             }
         }
-        return new Loop.Shape(body, List.copyOf(registerLags), storedSignals, weightNumbers.size(), laneCount);
+        // A filter's input is always read from memory, so that a loop serves both kinds of input.
+        Operand one = new Operand(Program.ONE, 0);
+        boolean isOneAnInput =
+                part.filters().stream().anyMatch(filter -> filter.input().equals(one));
+        int constantSignal = isOneAnInput ? -1 : signalNumbers.getOrDefault(one, -1);
+        return new Loop.Shape(
+                body, List.copyOf(registerLags), storedSignals, constantSignal, weightNumbers.size(), laneCount);
     }
 
     /** Returns the kernel that runs {@code loop} for this stage, whose first product has {@code firstProductIndex}. */

@@ -1,7 +1,6 @@
 package io.arimadb.model.kernel;
 
 import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
@@ -13,13 +12,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Compiles the kernels of the usual order search before a fit needs them. Other kernels are compiled once they are hot. */
+/** Compiles the kernels of all {@linkplain RecurrenceShape#isCommon common} shapes before a fit needs them. Other kernels are compiled once they are hot. */
 public final class KernelWarmUp {
-    /** A kernel does not depend on d. */
-    private static final String COMMON_ORDERS = "(0..3,1,0..2)";
-
     private static final int ROW_COUNT = 40_003;
-    private static final int PASS_COUNT = 300;
+    private static final int PASS_COUNT = 60;
     private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
 
     private KernelWarmUp() {}
@@ -42,20 +38,39 @@ public final class KernelWarmUp {
         }
     }
 
-    /** Leaves out the kernels of a series' first chunk, which only one worker runs. */
+    /** Compiles the loops that only the first chunks of a series need last. */
     private static void runTasks(ChunkValues chunk, double[] history) {
         SummaryTask.warmUpLoops(chunk);
-        List<TaskInput> inputs = new ArrayList<>();
-        for (Order order : OrderList.parse(COMMON_ORDERS)) {
-            double[] coefficients = new double[order.getCoefficientCount()];
-            Arrays.fill(coefficients, 0.25);
-            Recurrence recurrence = new Recurrence(order, coefficients, DerivativeOrder.GRADIENT);
-            recurrence.getGraphs().steady().sumKernels().interleaved().compileLoops();
-            RecurrenceTask task = RecurrenceTask.of(recurrence, 3L * ROW_COUNT, Seeding.CHUNKS);
-            inputs.add(new TaskInput(task.toChunkTask(), ROW_COUNT, history, new double[0]));
-        }
+        List<Recurrence> recurrences = listCommonRecurrences();
+        recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().steady()));
         for (int pass = 0; pass < PASS_COUNT; pass++) {
-            ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
+            for (Recurrence recurrence : recurrences) {
+                RecurrenceTask task =
+                        RecurrenceTask.of(recurrence, 3L * ROW_COUNT, Seeding.values()[pass % Seeding.values().length]);
+                TaskInput input = new TaskInput(task.toChunkTask(), ROW_COUNT, history, new double[0]);
+                ChunkEvaluation.evaluateTasks(chunk, List.of(input), KernelKind.TIERED);
+            }
         }
+        recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().exact()));
+    }
+
+    /** Returns one recurrence of each common shape. A kernel does not depend on d. */
+    static List<Recurrence> listCommonRecurrences() {
+        List<Recurrence> recurrences = new ArrayList<>();
+        for (int p = 0; p <= RecurrenceShape.MAX_COMMON_P; p++) {
+            for (int q = 0; q <= RecurrenceShape.MAX_COMMON_Q; q++) {
+                for (int meanCount = 0; meanCount <= 1; meanCount++) {
+                    double[] coefficients = new double[p + q + meanCount];
+                    Arrays.fill(coefficients, 0.125);
+                    recurrences.add(
+                            new Recurrence(Order.of(p, 1 - meanCount, q), coefficients, DerivativeOrder.GRADIENT));
+                }
+            }
+        }
+        return recurrences;
+    }
+
+    private static void compileLoops(FilterGraph graph) {
+        graph.sumKernels().interleaved().compileLoops();
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -17,14 +18,25 @@ import org.apache.commons.numbers.core.DD;
 final class LaneIteration {
     private static final List<double[]> ZERO_STATES = Collections.nCopies(LANE_COUNT, new double[0]);
 
+    /** A shorter sweep costs about as much as the cache. */
+    private static final int MIN_CACHED_STEP_COUNT = 1024;
+
     private final RecurrenceTask task;
     private final FilterGraph graph;
     private final Sweep sweep;
+    private final LaneStateCache cache;
     private final CorrectionProgress progress;
+    private final double[] startState;
     private final int laneLength;
     private final int firstRow;
-    private List<double[]> startStates = new ArrayList<>(ZERO_STATES);
+    private final boolean isSeeded;
+    private List<double[]> startStates = ZERO_STATES;
     private double[] endState = new double[0];
+    private boolean usesCache;
+
+    /** Whether the current sweep is the first, which starts all lanes from zero so that it is independent of the start state. */
+    private boolean isZeroSweep;
+
     private boolean computesSums;
     private boolean isConverged;
     private double mismatch;
@@ -36,19 +48,35 @@ final class LaneIteration {
      * @param startState the true state at {@code firstRow}, which is zero unless that is 0
      */
     LaneIteration(
-            RecurrenceTask task, FilterGraph graph, Sweep sweep, int laneLength, int firstRow, double[] startState) {
-        this.task = task;
+            LaneStateCache cache, FilterGraph graph, Sweep sweep, int laneLength, int firstRow, double[] startState) {
+        task = cache.task();
+        this.cache = cache;
         this.graph = graph;
         this.sweep = sweep;
         this.laneLength = laneLength;
         this.firstRow = firstRow;
+        this.startState = startState;
         progress = new CorrectionProgress(task, laneLength);
-        boolean isSeeded = task.seeding() != Seeding.NONE && task.decayLength() < laneLength;
-        if (isSeeded) {
-            seedLanes();
+        isSeeded = task.seeding() != Seeding.NONE && task.decayLength() < laneLength;
+        if (progress.areScansComplete()) {
+            startSweep(true);
+            return;
         }
-        startStates.set(0, startState);
-        startSweep(isSeeded || progress.areScansComplete());
+        // A seeded lane's end state depends only on its last decayLength rows, so a short sweep replaces a complete
+        // one.
+        int firstStep = isSeeded ? laneLength - (int) task.decayLength() : 0;
+        usesCache = laneLength - firstStep >= MIN_CACHED_STEP_COUNT && task.seeding() != Seeding.CHUNKS;
+        List<double[]> cachedStates = usesCache ? cache.removeStates() : null;
+        if (cachedStates != null) {
+            finishZeroSweep(cachedStates);
+            return;
+        }
+        isZeroSweep = true;
+        sweep.startAt(firstStep, ZERO_STATES);
+        if (isSeeded) {
+            advanceSweep(laneLength);
+            finishSweep();
+        }
     }
 
     boolean isFinished() {
@@ -80,19 +108,11 @@ final class LaneIteration {
 
     /** Scans the lanes after a complete sweep, and prepares the next sweep if they have not converged. */
     void finishSweep() {
-        BoundaryScan scan = BoundaryScan.scanStates(task, _ -> laneLength, startStates, getLaneStates());
-        progress.recordPass(scan.mismatch());
-        mismatch = scan.mismatch().relative();
-        startStates = scan.startStates();
-        endState = scan.endState();
-        boolean areStatesTrue = progress.isConverged() || progress.areScansComplete();
-        isConverged = switch (task.output()) {
-            // A later pass checks the states that follow from this end state.
-            case END_STATE -> areStatesTrue;
-            case SUMS -> progress.isConverged() && computesSums;
-            case RESIDUALS -> progress.isConverged();
-        };
-        startSweep(areStatesTrue);
+        if (isZeroSweep) {
+            finishZeroSweep(getLaneStates());
+        } else {
+            scanLanes(getLaneStates());
+        }
     }
 
     void drainSums(DD[] sums) {
@@ -110,14 +130,41 @@ final class LaneIteration {
         sweep.writeResidualsUntil(laneLength, laneLength, residuals);
     }
 
-    /** A lane's end state depends only on its last {@code decayLength} rows, so a short sweep replaces a complete one. */
-    private void seedLanes() {
-        sweep.startAt(laneLength - task.decayLength(), ZERO_STATES);
-        advanceSweep(laneLength);
-        startStates = getLaneStates();
-        endState = startStates.getLast();
-        Collections.rotate(startStates, 1);
-        isConverged = task.output() == Output.END_STATE;
+    private void finishZeroSweep(List<double[]> laneStates) {
+        isZeroSweep = false;
+        if (usesCache) {
+            cache.offerStates(laneStates);
+        }
+        if (isSeeded) {
+            startStates = prependState(laneStates.subList(0, LANE_COUNT - 1));
+            endState = laneStates.getLast();
+            isConverged = task.output() == Output.END_STATE;
+            startSweep(true);
+        } else {
+            scanLanes(laneStates);
+        }
+    }
+
+    /** The scan begins with an added range that needs no correction and ends in the true start state of lane 0. */
+    private void scanLanes(List<double[]> laneStates) {
+        BoundaryScan scan =
+                BoundaryScan.scanStates(task, _ -> laneLength, prependState(startStates), prependState(laneStates));
+        progress.recordPass(scan.mismatch());
+        mismatch = scan.mismatch().relative();
+        startStates = scan.startStates().subList(1, LANE_COUNT + 1);
+        endState = scan.endState();
+        boolean areStatesTrue = progress.isConverged() || progress.areScansComplete();
+        isConverged = switch (task.output()) {
+            // A later pass checks the states that follow from this end state.
+            case END_STATE -> areStatesTrue;
+            case SUMS -> progress.isConverged() && computesSums;
+            case RESIDUALS -> progress.isConverged();
+        };
+        startSweep(areStatesTrue);
+    }
+
+    private List<double[]> prependState(List<double[]> states) {
+        return Stream.concat(Stream.of(startState), states.stream()).toList();
     }
 
     private void startSweep(boolean areStatesTrue) {

@@ -11,10 +11,16 @@ interface Loop {
      * @param body its signals and weights are numbered from 0; a signal that it does not define is read from memory, at lag 0
      * @param registerLags how many lagged values of each signal are kept in registers
      * @param storedSignals the filters whose every value is stored; of the others, only the final registers are
+     * @param constantSignal the signal that is {@link Program#ONE}, which is not read at each step, or -1
      * @param laneCount the distance between steps in memory; 1 selects scalar instructions
      */
     record Shape(
-            Program body, List<Integer> registerLags, Set<Integer> storedSignals, int weightCount, int laneCount) {}
+            Program body,
+            List<Integer> registerLags,
+            Set<Integer> storedSignals,
+            int constantSignal,
+            int weightCount,
+            int laneCount) {}
 
     /**
      * Where a loop's numbered signals, weights and sums are in one recurrence.

@@ -112,7 +112,7 @@ final class LoopGenerator {
             emitLookup(STEP_INDEXES, "signals", signal).iaload();
             emitBindingElement("lagOffsets", signal).isub();
             code.iload(FIRST_LANE).iadd().istore(indexSlots[signal]);
-            for (int lag = 1; lag < valueSlots[signal].length; lag++) {
+            for (int lag = signal == shape.constantSignal() ? 0 : 1; lag < valueSlots[signal].length; lag++) {
                 emitSignalLoad(signal, lag);
             }
         }
@@ -134,14 +134,20 @@ final class LoopGenerator {
 
     private void emitStep() {
         for (int signal = 0; signal < valueSlots.length; signal++) {
-            if (!shape.body().definesSignal(signal)) {
+            if (!shape.body().definesSignal(signal) && signal != shape.constantSignal()) {
                 emitSignalLoad(signal, 0);
             }
         }
         shape.body().filters().forEach(this::emitFilter);
         for (int i = 0; i < sumSlots.length; i++) {
             Product product = shape.body().products().get(i);
-            emitMultiplyAdd(getSlot(product.left()), getSlot(product.right()), sumSlots[i]);
+            if (product.right().signal() == shape.constantSignal()) {
+                code.loadLocal(valueKind, getSlot(product.left())).loadLocal(valueKind, sumSlots[i]);
+                instructions.emitAdd(code);
+                code.storeLocal(valueKind, sumSlots[i]);
+            } else {
+                emitMultiplyAdd(getSlot(product.left()), getSlot(product.right()), sumSlots[i]);
+            }
         }
         for (int[] slots : valueSlots) {
             for (int lag = slots.length - 1; lag > 0; lag--) {

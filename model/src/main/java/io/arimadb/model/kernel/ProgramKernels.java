@@ -2,10 +2,22 @@ package io.arimadb.model.kernel;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import io.arimadb.model.kernel.Program.Filter;
+import java.util.List;
+
 /** The kernels of one program: for a single lane, and for a chunk's interleaved lanes. */
 record ProgramKernels(Program program, TieredKernel singleLane, TieredKernel interleaved) {
-    ProgramKernels(Program program, int[] maxLags) {
-        this(program, new TieredKernel(program, maxLags, 1), new TieredKernel(program, maxLags, LANE_COUNT));
+    /** {@code layout} applies to the interleaved lanes. */
+    static ProgramKernels create(Program program, LoopLayout layout) {
+        return new ProgramKernels(
+                program,
+                new TieredKernel(program, LoopLayout.createUnconstrained(program, layout.maxLags()), 1),
+                new TieredKernel(program, layout, LANE_COUNT));
+    }
+
+    static ProgramKernels createForFilters(List<Filter> filters, int[] maxLags) {
+        Program program = new Program(filters, List.of());
+        return create(program, LoopLayout.createUnconstrained(program, maxLags));
     }
 
     Kernel selectKernel(KernelKind kind, int laneCount, Precision precision) {

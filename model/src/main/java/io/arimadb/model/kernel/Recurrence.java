@@ -7,6 +7,7 @@ import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
+import io.arimadb.model.kernel.RecurrenceDefinition.Gain;
 import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
 import io.arimadb.model.summary.Differencing;
 import java.util.Arrays;
@@ -116,8 +117,8 @@ public final class Recurrence {
     void addSums(FilterGraph graph, DD[] products, DD[] sums) {
         for (Summand summand : graph.summands()) {
             DD value = products[summand.productIndex()].multiply(summand.multiplier());
-            for (int factorIndex : summand.gainFactors()) {
-                value = value.multiply(computeArGain(factorIndex));
+            for (Gain gain : summand.gains()) {
+                value = value.multiply(computeGain(gain));
             }
             sums[summand.sumIndex()] = sums[summand.sumIndex()].add(value);
         }
@@ -131,13 +132,15 @@ public final class Recurrence {
                 .toArray();
     }
 
-    private DD computeArGain(int factorIndex) {
-        int offset = shape.order().getArOffset(factorIndex);
-        DD gain = DD.ONE;
-        for (int i = 0; i < shape.order().factors().get(factorIndex).p(); i++) {
-            gain = gain.subtract(coefficients[offset + i]);
+    private DD computeGain(Gain gain) {
+        Order order = shape.order();
+        Order.Factor factor = order.factors().get(gain.factorIndex());
+        int offset = gain.isMa() ? order.getMaOffset(gain.factorIndex()) : order.getArOffset(gain.factorIndex());
+        DD sum = DD.ZERO;
+        for (int i = 0; i < (gain.isMa() ? factor.q() : factor.p()); i++) {
+            sum = sum.add(coefficients[offset + i]);
         }
-        return gain;
+        return gain.isMa() ? DD.ONE.add(sum).reciprocal() : DD.ONE.subtract(sum);
     }
 
     private FactorTransfer createTransfer(int factorIndex) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one definition of the residual recurrence and its derivatives, for any order, as a {@link Program}.
@@ -31,8 +32,16 @@ import java.util.stream.IntStream;
 final class RecurrenceDefinition {
     static final int NO_FEEDBACK = -1;
 
-    /** Adds a product, times {@code multiplier} and {@code phi(1)} of each of {@code gainFactors}, to a sum. */
-    record Summand(int sumIndex, int productIndex, double multiplier, List<Integer> gainFactors) {}
+    private static final Operand ONE = new Operand(Program.ONE, 0);
+
+    /** The number of filters, each with one product, that share a loop in the exact form of a common shape. */
+    private static final int FILTERS_PER_EXACT_SECTION = 2;
+
+    /** Adds a product, times {@code multiplier} and each of {@code gains}, to a sum. */
+    record Summand(int sumIndex, int productIndex, double multiplier, List<Gain> gains) {}
+
+    /** A filter's response to a constant: {@code 1 / theta(1)} of a factor if {@code isMa}, and otherwise its {@code phi(1)}. */
+    record Gain(int factorIndex, boolean isMa) {}
 
     private enum Kind {
         AR,
@@ -42,7 +51,7 @@ final class RecurrenceDefinition {
 
     private record Coefficient(Kind kind, int factorIndex, int degree) {}
 
-    private record Derivative(Operand operand, double multiplier, List<Integer> gainFactors) {}
+    private record Derivative(Operand operand, double multiplier, List<Gain> gains) {}
 
     private record FilterKey(Operand input, List<Term> terms, int feedbackFactor) {}
 
@@ -51,35 +60,53 @@ final class RecurrenceDefinition {
     private final Map<FilterKey, Filter> filters = new LinkedHashMap<>();
     private final Map<Product, Integer> productIndexes = new LinkedHashMap<>();
     private final List<Summand> summands = new ArrayList<>();
-    private final boolean sharesArLags;
+    private final List<Program> sections = new ArrayList<>();
+    private final boolean isSteady;
     private final Operand centered;
     private final Derivative residual;
 
-    private RecurrenceDefinition(RecurrenceShape shape, boolean sharesArLags, Map<FilterKey, Filter> initialFilters) {
+    private RecurrenceDefinition(RecurrenceShape shape, @Nullable RecurrenceDefinition steady) {
         this.shape = shape;
-        this.sharesArLags = sharesArLags;
+        isSteady = steady == null;
         order = shape.order();
-        filters.putAll(initialFilters);
+        if (steady != null) {
+            filters.putAll(steady.filters);
+            if (shape.isCommon()) {
+                productIndexes.putAll(steady.productIndexes);
+                sections.addAll(steady.sections);
+            }
+        }
         centered = defineCenteredSeries();
+        if (shape.isCommon()) {
+            endSection();
+        }
         residual = defineDerivative(List.of());
+        if (shape.isCommon()) {
+            defineCommonSections();
+        }
         defineSums();
+        endSection();
     }
 
     /**
      * Defines the recurrence for rows where the zero start of the MA filters has decayed. Only there are the derivatives
-     * by one factor's AR coefficients lags of one signal.
+     * by one factor's AR coefficients lags of one signal, and the derivatives by the mean constant.
      */
     static RecurrenceDefinition defineSteady(RecurrenceShape shape) {
-        return new RecurrenceDefinition(shape, true, Map.of());
+        return new RecurrenceDefinition(shape, null);
     }
 
-    /** Returns a definition that is exact on all rows: these filters, followed by MA filters for each AR coefficient. */
+    /** Returns a definition that is exact on all rows: these filters, followed by MA filters for each AR coefficient and for the mean. */
     RecurrenceDefinition defineExact() {
-        return new RecurrenceDefinition(shape, false, filters);
+        return new RecurrenceDefinition(shape, this);
     }
 
     Program getProgram() {
         return new Program(List.copyOf(filters.values()), List.copyOf(productIndexes.keySet()));
+    }
+
+    List<Program> getSections() {
+        return List.copyOf(sections);
     }
 
     List<Summand> getSummands() {
@@ -93,6 +120,41 @@ final class RecurrenceDefinition {
 
     int getResidualSignal() {
         return residual.operand().signal();
+    }
+
+    /**
+     * Arranges a gradient so that its main loop depends on {@code p} and {@code q} alone: it sums the residuals even without
+     * a mean, and the exact form appends its filters in loops that depend on {@code q} alone.
+     */
+    private void defineCommonSections() {
+        internProduct(residual.operand(), residual.operand());
+        internProduct(residual.operand(), ONE);
+        for (Coefficient coefficient : listCoefficients()) {
+            internProduct(
+                    residual.operand(), defineDerivative(List.of(coefficient)).operand());
+            if (!isSteady && getOpenSection().filters().size() == FILTERS_PER_EXACT_SECTION) {
+                endSection();
+            }
+        }
+    }
+
+    private void endSection() {
+        Program section = getOpenSection();
+        if (section.getLength() > 0) {
+            sections.add(section);
+        }
+    }
+
+    /** Returns the filters and products that follow the last section. */
+    private Program getOpenSection() {
+        Program program = getProgram();
+        int filterCount =
+                sections.stream().mapToInt(section -> section.filters().size()).sum();
+        int productCount =
+                sections.stream().mapToInt(section -> section.products().size()).sum();
+        return new Program(
+                program.filters().subList(filterCount, filters.size()),
+                program.products().subList(productCount, productIndexes.size()));
     }
 
     private void defineSums() {
@@ -124,7 +186,7 @@ final class RecurrenceDefinition {
 
     private Operand defineCenteredSeries() {
         Operand series = new Operand(Program.INPUT, 0);
-        Term mean = new Term(new Operand(Program.ONE, 0), order.getCoefficientCount());
+        Term mean = new Term(ONE, order.getCoefficientCount());
         return shape.hasMean() ? addFilter(series, List.of(mean)) : series;
     }
 
@@ -137,15 +199,24 @@ final class RecurrenceDefinition {
                 .boxed()
                 .toList();
         boolean isByMean = !selectKind(coefficients, Kind.MEAN).isEmpty();
-        Operand result =
-                isByMean ? applyMaFactors(new Operand(Program.ONE, 0)) : defineArDerivative(arFactors, arCoefficients);
-        for (Coefficient ma : selectKind(coefficients, Kind.MA)) {
+        List<Coefficient> maCoefficients = selectKind(coefficients, Kind.MA);
+        double multiplier = coefficients.size() == 1 ? -1 : isPolynomialRepeated(coefficients) ? 2 : 1;
+        List<Gain> gains = new ArrayList<>();
+        if (isByMean) {
+            arFactors.forEach(index -> gains.add(new Gain(index, false)));
+            if (isSteady) {
+                IntStream.range(0, order.factors().size()).forEach(index -> gains.add(new Gain(index, true)));
+                maCoefficients.forEach(ma -> gains.add(new Gain(ma.factorIndex(), true)));
+                return new Derivative(ONE, multiplier, gains);
+            }
+        }
+        Operand result = isByMean ? applyMaFactors(ONE) : defineArDerivative(arFactors, arCoefficients);
+        for (Coefficient ma : maCoefficients) {
             int period = getFactor(ma.factorIndex()).period();
             result = addMaFilter(new Operand(result.signal(), period), ma.factorIndex())
                     .addLag(result.lag() + (ma.degree() - 1) * period);
         }
-        double multiplier = coefficients.size() == 1 ? -1 : isPolynomialRepeated(coefficients) ? 2 : 1;
-        return new Derivative(result, multiplier, isByMean ? arFactors : List.of());
+        return new Derivative(result, multiplier, gains);
     }
 
     private Operand defineArDerivative(List<Integer> arFactors, List<Coefficient> arCoefficients) {
@@ -161,7 +232,7 @@ final class RecurrenceDefinition {
         for (Coefficient ar : arCoefficients) {
             int period = getFactor(ar.factorIndex()).period();
             totalLag += ar.degree() * period;
-            inputLag += sharesArLags ? period : ar.degree() * period;
+            inputLag += isSteady ? period : ar.degree() * period;
         }
         return applyMaFactors(filtered.addLag(inputLag)).addLag(totalLag - inputLag);
     }
@@ -202,12 +273,15 @@ final class RecurrenceDefinition {
     }
 
     private void addSummand(int sumIndex, double multiplier, Derivative left, Derivative right) {
-        int productIndex = productIndexes.computeIfAbsent(
-                new Product(left.operand(), right.operand()), _ -> productIndexes.size());
-        List<Integer> gainFactors = new ArrayList<>(left.gainFactors());
-        gainFactors.addAll(right.gainFactors());
+        int productIndex = internProduct(left.operand(), right.operand());
+        List<Gain> gains = new ArrayList<>(left.gains());
+        gains.addAll(right.gains());
         summands.add(new Summand(
-                sumIndex, productIndex, multiplier * left.multiplier() * right.multiplier(), List.copyOf(gainFactors)));
+                sumIndex, productIndex, multiplier * left.multiplier() * right.multiplier(), List.copyOf(gains)));
+    }
+
+    private int internProduct(Operand left, Operand right) {
+        return productIndexes.computeIfAbsent(new Product(left, right), _ -> productIndexes.size());
     }
 
     private List<Coefficient> listCoefficients() {

@@ -6,6 +6,18 @@ import java.util.List;
 
 /** Everything but the coefficients' values that determines a recurrence. */
 record RecurrenceShape(Order order, boolean hasMean, DerivativeOrder derivativeOrder) {
+    static final int MAX_COMMON_P = 5;
+    static final int MAX_COMMON_Q = 3;
+
+    /** Returns whether {@link KernelWarmUp} compiles this shape's vector loops ahead of time. */
+    boolean isCommon() {
+        Factor factor = order.factors().getFirst();
+        return derivativeOrder == DerivativeOrder.GRADIENT
+                && order.factors().size() == 1
+                && factor.p() <= MAX_COMMON_P
+                && factor.q() <= MAX_COMMON_Q;
+    }
+
     RecurrenceShape withoutDifferencing() {
         List<Factor> factors = order.factors().stream()
                 .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))

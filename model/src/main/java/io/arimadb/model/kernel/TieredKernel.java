@@ -18,10 +18,10 @@ final class TieredKernel implements Kernel {
     private final AtomicLong genericStepCount = new AtomicLong();
     private volatile boolean isCompiled;
 
-    TieredKernel(Program program, int[] maxLags, int laneCount) {
+    TieredKernel(Program program, LoopLayout layout, int laneCount) {
         this.program = program;
         generic = Kernel.createGeneric(program, laneCount);
-        fused = Suppliers.memoize(() -> FusedKernel.create(program, maxLags, laneCount));
+        fused = Suppliers.memoize(() -> FusedKernel.create(layout, laneCount));
     }
 
     Kernel selectKernel(KernelKind kind) {

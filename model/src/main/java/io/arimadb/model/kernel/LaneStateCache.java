@@ -1,0 +1,62 @@
+package io.arimadb.model.kernel;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.StatisticKey;
+import io.arimadb.model.series.TaskInput;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the end states that a chunk's lanes reach from zero, from a pass that computes states to the next pass of the
+ * same recurrence. That saves it one of two sweeps. A miss recomputes the same bits.
+ */
+record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) {
+    /** A chunk's entries hold at most one state element for this many of its rows. */
+    private static final int ROWS_PER_ELEMENT = 32;
+
+    private record Key(ImmutableDoubleArray parameters, long firstRowIndex, ImmutableDoubleArray history) {}
+
+    private record EntriesKey(long estimateBytes) implements StatisticKey {}
+
+    private record Entries(Cache<Key, List<double[]>> states) {}
+
+    /** Returns the lanes' end states and evicts them, or returns null on a miss. */
+    @Nullable
+    List<double[]> removeStates() {
+        return getEntries().states().asMap().remove(createKey());
+    }
+
+    /** Keeps {@code endStates} if another pass of the recurrence is certain to follow. */
+    void offerStates(List<double[]> endStates) {
+        if (task.output() == Output.END_STATE) {
+            getEntries().states().put(createKey(), List.copyOf(endStates));
+        }
+    }
+
+    private Key createKey() {
+        return new Key(
+                ImmutableDoubleArray.copyOf(
+                        task.withOutput(Output.SUMS).toChunkTask().parameters()),
+                input.firstRowIndex(),
+                ImmutableDoubleArray.copyOf(input.history()));
+    }
+
+    private Entries getEntries() {
+        int elementCount = values.getRowCount() / ROWS_PER_ELEMENT;
+        return values.memoize(
+                new EntriesKey((long) elementCount * Double.BYTES),
+                Entries.class,
+                () -> new Entries(Caffeine.newBuilder()
+                        .maximumWeight(elementCount)
+                        .weigher((Key key, List<double[]> states) ->
+                                key.history().length()
+                                        + key.parameters().length()
+                                        + states.size() * states.getFirst().length)
+                        .executor(Runnable::run)
+                        .build()));
+    }
+}
