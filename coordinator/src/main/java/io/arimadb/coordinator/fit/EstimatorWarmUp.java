@@ -17,7 +17,7 @@ public final class EstimatorWarmUp {
     private static final int MIN_BLOCK_COUNT = 64;
 
     private static final int ROW_COUNT = 20_000;
-    private static final int SEARCH_COUNT = 30;
+    private static final int SEARCH_COUNT = 6;
 
     private EstimatorWarmUp() {}
 
@@ -33,13 +33,13 @@ public final class EstimatorWarmUp {
 
     private static void runSearches() {
         double[] values = new double[ROW_COUNT];
-        new SeriesGenerator(new SeriesSpec(
-                        ROW_COUNT, List.of(0.6), 1, List.of(0.3), 0, 1, 0, false, SeriesSpec.Shape.ARIMA))
+        new SeriesGenerator(
+                        new SeriesSpec(ROW_COUNT, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
                 .generateValues(values, ROW_COUNT);
         LocalSeries series = LocalSeries.of(values, 4);
         for (int i = 0; i < SEARCH_COUNT; i++) {
-            OrderList.parse("(0..3,1,0..2)")
-                    .forEach(order -> Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE));
+            Estimator estimator = new Estimator(FitOptions.DEFAULT);
+            OrderList.parse("(0..5,0..2,0..3)").forEach(order -> estimator.fitOrder(series, order, FitListener.NONE));
         }
     }
 }
