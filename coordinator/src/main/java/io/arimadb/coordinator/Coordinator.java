@@ -58,7 +58,7 @@ public final class Coordinator implements AutoCloseable {
                     catalog,
                     workerDirectory.getScheduler(),
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
-                    epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, epoch),
+                    epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, memoryBudget, epoch),
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
             services.add(fits.getRpcService());

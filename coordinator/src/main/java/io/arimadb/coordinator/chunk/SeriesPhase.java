@@ -9,13 +9,14 @@ public sealed interface SeriesPhase {
 
     enum Step implements SeriesPhase {
         PLANNING,
+        WAITING_FOR_MEMORY,
         REDISTRIBUTING,
         /** The chunks are in place, and each fit has a phase of its own. */
         FITTING;
 
         @Override
         public String getDescription() {
-            return name().toLowerCase(Locale.ROOT);
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
         }
     }
 

@@ -5,6 +5,7 @@ import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.coordinator.pass.PassSize;
 import io.arimadb.coordinator.pass.PassTask;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.SeriesPlan;
@@ -33,7 +34,7 @@ final class DistributedSeries implements TableSeries {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** What a series has in common with the handles from {@link #observe}. */
-    record Shared(PassRunner runner, PassBatcher batcher, StatisticCache statistics) {}
+    record Shared(PassRunner runner, PassBatcher batcher, SeriesMemory memory, int workerCount) {}
 
     /** The same series in the default chunks, which is laid out when a fit first needs it. */
     private record CanonicalLayout(Supplier<TableSeries> opener, Memo<TableSeries> series) {}
@@ -96,7 +97,17 @@ final class DistributedSeries implements TableSeries {
 
     @Override
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
-        return shared.batcher.runTask(new PassTask(task, chunkInputs), reportListener);
+        PassSize size = PassSize.estimate(
+                task, chunkInputs, getChunkCount(), shared.workerCount, shared.memory.getMaxStepBytes());
+        return callWithMemory(
+                "a pass",
+                size.byteCount(),
+                () -> shared.batcher.runTask(new PassTask(task, chunkInputs, size.windowLength()), reportListener));
+    }
+
+    @Override
+    public <T> T callWithMemory(String purpose, long byteCount, Supplier<T> action) {
+        return shared.memory.callWithMemory(purpose, byteCount, action);
     }
 
     @Override
@@ -111,7 +122,7 @@ final class DistributedSeries implements TableSeries {
 
     @Override
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
-        return type.cast(shared.statistics.getStatistic(shared.runner.sequence().getDigest(), key, computation));
+        return type.cast(shared.memory.getStatistic(shared.runner.sequence().getDigest(), key, computation));
     }
 
     @Override

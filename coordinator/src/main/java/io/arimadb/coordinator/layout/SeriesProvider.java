@@ -1,7 +1,9 @@
 package io.arimadb.coordinator.layout;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -31,7 +33,8 @@ public final class SeriesProvider implements SeriesSource {
     private static final long MAX_COLLECTION_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MESSAGE_NANOS = 100_000;
 
-    private final StatisticCache statistics = new StatisticCache();
+    private final MemoryBudget budget;
+    private final BudgetedCache statistics;
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final ChunkDispatcher dispatcher;
@@ -39,7 +42,10 @@ public final class SeriesProvider implements SeriesSource {
     private final PlanCache plans;
 
     /** Does not block. */
-    public SeriesProvider(Catalog catalog, Membership membership, WorkerDirectory directory, long epoch) {
+    public SeriesProvider(
+            Catalog catalog, Membership membership, WorkerDirectory directory, MemoryBudget budget, long epoch) {
+        this.budget = budget;
+        statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
         cluster = new ChunkCluster(catalog, membership, new ChunkClient(directory), epoch);
         registry = new ChunkRegistry(catalog);
         dispatcher = new ChunkDispatcher(cluster, registry);
@@ -50,11 +56,34 @@ public final class SeriesProvider implements SeriesSource {
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
     @Override
     public TableSeries open(SeriesRequest request) {
+        SeriesMemory memory = new SeriesMemory(budget, statistics, request.owner(), request.waitTimeout());
+        try {
+            return openLayout(request, memory, true);
+        } catch (RuntimeException e) {
+            memory.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        maintenance.close();
+        dispatcher.close();
+        statistics.close();
+    }
+
+    /** A series' second layout, in canonical tiles, shares the memory of its first. */
+    private TableSeries openLayout(SeriesRequest request, SeriesMemory memory, boolean isFirst) {
         SeriesContext context =
                 new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
         context.startPhase(SeriesPhase.Step.PLANNING);
         List<CountedInterval> intervals = planIntervals(context, request);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
+        if (isFirst) {
+            memory.waitForAdmission(
+                    rowCount, intervals.size(), () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
+        }
+        memory.holdChunks(intervals.size());
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> findCapacity(rowCount));
         maintenance.awaitInventory();
@@ -68,22 +97,22 @@ public final class SeriesProvider implements SeriesSource {
                     assembler,
                     sequence -> {
                         PassRunner runner = new PassRunner(dispatcher, context, sequence, cluster.epoch());
-                        return new DistributedSeries.Shared(runner, new PassBatcher(runner, passDuration), statistics);
+                        return new DistributedSeries.Shared(
+                                runner, new PassBatcher(runner, passDuration), memory, workers.size());
                     },
                     request.chunkRows() == CanonicalTiles.MAX_ROW_COUNT
                             ? null
-                            : () -> open(request.withChunkRows(CanonicalTiles.MAX_ROW_COUNT)),
-                    () -> registry.releaseChunks(chunks));
+                            : () -> openLayout(request.withChunkRows(CanonicalTiles.MAX_ROW_COUNT), memory, false),
+                    () -> {
+                        registry.releaseChunks(chunks);
+                        if (isFirst) {
+                            memory.close();
+                        }
+                    });
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);
             throw e;
         }
-    }
-
-    @Override
-    public void close() {
-        maintenance.close();
-        dispatcher.close();
     }
 
     private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {

@@ -20,16 +20,21 @@ final class PassJob implements ChunkJob {
     private final ChunkSequence sequence;
     private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
     private final Handoffs handoffs;
+    private final int windowLength;
     private final MergeTree tree = new MergeTree();
+    /** All chunks below this index are done. */
+    private int doneCount;
 
     PassJob(
             PassId passId,
             ChunkSequence sequence,
             Handoffs handoffs,
+            int windowLength,
             Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.handoffs = handoffs;
+        this.windowLength = windowLength;
         this.requestFactory = requestFactory;
     }
 
@@ -43,9 +48,15 @@ final class PassJob implements ChunkJob {
         return Futures.transform(requestFactory.apply(indexes), request -> request.setPassId(passId), directExecutor());
     }
 
+    /** The windows run one after another. */
     @Override
     public List<Integer> selectRunnable(List<Integer> indexes) {
-        return handoffs.selectRunnable(indexes);
+        while (isDone(doneCount)) {
+            doneCount++;
+        }
+        return handoffs.selectRunnable(indexes.stream()
+                .filter(index -> index / windowLength <= doneCount / windowLength)
+                .toList());
     }
 
     /** Takes all nodes or none, since a node may have started from the state that another ended with. */

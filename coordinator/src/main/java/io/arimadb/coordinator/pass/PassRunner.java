@@ -51,7 +51,9 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 .setSequence(PASS_SEQUENCE.incrementAndGet())
                 .build();
         Handoffs handoffs = new Handoffs(tasks);
-        PassJob job = new PassJob(passId, sequence, handoffs, indexes -> createRequest(tasks, handoffs, indexes));
+        int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
+        PassJob job = new PassJob(
+                passId, sequence, handoffs, windowLength, indexes -> createRequest(tasks, handoffs, indexes));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {

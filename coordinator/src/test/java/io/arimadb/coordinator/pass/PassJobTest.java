@@ -11,7 +11,9 @@ import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +33,7 @@ class PassJobTest {
                 createPassId(2, 7),
                 sequence,
                 new Handoffs(List.of()),
+                1,
                 _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
                 0,
@@ -45,6 +48,31 @@ class PassJobTest {
                 .build());
 
         assertThat(job.isDone(0)).as(name).isEqualTo(isAccepted);
+    }
+
+    @Test
+    void runsOneWindowAtATime() {
+        var sequence = new ChunkSequence(
+                Collections.nCopies(5, new ChunkReference(null, createView(5))), Collections.nCopies(5, 100));
+        var job = new PassJob(
+                createPassId(2, 7),
+                sequence,
+                new Handoffs(List.of()),
+                2,
+                _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
+
+        job.acceptResponse(createResponse(1));
+        assertThat(job.selectRunnable(List.of(0, 2, 3, 4))).containsExactly(0);
+        job.acceptResponse(createResponse(0));
+        assertThat(job.selectRunnable(List.of(2, 3, 4))).containsExactly(2, 3);
+    }
+
+    private static ProcessChunksResponse createResponse(int chunkIndex) {
+        long digest = MergeNode.computeDigest(createView(5), 100L * chunkIndex);
+        return ProcessChunksResponse.newBuilder()
+                .setPassId(createPassId(2, 7))
+                .addNodes(new MergeNode(chunkIndex, 1, digest, 100, List.of()).toMessage())
+                .build();
     }
 
     private static ChunkView createView(long version) {

@@ -1,0 +1,122 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.Memo;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.MemoryBudget.Reservation;
+import io.arimadb.model.series.StatisticKey;
+import io.arimadb.model.summary.SeriesSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * What one open series takes of the coordinator's memory budget (journal/fit-memory.md). Thread-safe.
+ *
+ * <p><i>Held</i> memory, the chunks' records and the statistics, is reserved until the series is closed. <i>Transient</i>
+ * memory is reserved for one step that waits for no other memory. The two have separate shares, apart from that of the owner's sessions,
+ * so neither waits for an open transaction, and a step never waits for
+ * memory that only the end of its own search would release.
+ */
+final class SeriesMemory implements AutoCloseable {
+    /** A chunk's entry in the registry, its description and its elements in a sequence. */
+    private static final long HELD_BYTES_PER_CHUNK = 1024;
+
+    /** Smaller steps are bounded by the number of running fits, and must not queue behind large ones. */
+    private static final long MIN_RESERVED_BYTES = 1 << 20;
+
+    /** Queued work waits only for work that is running, so this is a safeguard. */
+    private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
+
+    private static final Duration ADMISSION_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final ScopedValue<Boolean> IN_STEP = ScopedValue.newInstance();
+
+    private final MemoryBudget budget;
+    private final BudgetedCache cache;
+    private final String owner;
+    private final Duration growthTimeout;
+    private final Reservation held;
+    private final Map<Object, Memo<Object>> statistics = new ConcurrentHashMap<>();
+    private final Semaphore growthLock = new Semaphore(1);
+    private long usedBytes;
+
+    /**
+     * @param cache shares statistics between the searches of identical series
+     * @param growthTimeout how long an admitted series waits for more held memory before its fit fails
+     */
+    SeriesMemory(MemoryBudget budget, BudgetedCache cache, String owner, Duration growthTimeout) {
+        this.budget = budget;
+        this.cache = cache;
+        this.owner = owner;
+        this.growthTimeout = growthTimeout;
+        held = budget.openReservation(owner + " (series)", "a series with its summaries");
+    }
+
+    /**
+     * Waits, holding nothing, until the chunks and the longest summary fit in half of the owner's share. The other half is
+     * left to admitted series that turn out to need more.
+     */
+    void waitForAdmission(long rowCount, int chunkCount, Runnable waitListener) {
+        long expectedBytes = chunkCount * HELD_BYTES_PER_CHUNK
+                + SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()));
+        long byteCount = Math.min(expectedBytes, getMaxStepBytes());
+        long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT.toNanos();
+        while (!held.tryResize(byteCount)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                held.resize(byteCount, Duration.ZERO);
+            }
+            waitListener.run();
+            Blocking.sleep(ADMISSION_POLL_INTERVAL);
+        }
+    }
+
+    void holdChunks(int chunkCount) {
+        holdBytes(chunkCount * HELD_BYTES_PER_CHUNK);
+    }
+
+    /** Keeps the statistic until this series is closed, even if the shared cache evicts it. */
+    Object getStatistic(long seriesDigest, StatisticKey key, Supplier<?> computation) {
+        Object sharedKey = List.of(seriesDigest, key);
+        return statistics.computeIfAbsent(sharedKey, _ -> new Memo<>()).get(() -> {
+            holdBytes(key.estimateBytes());
+            return cache.getValue(sharedKey, key.estimateBytes(), computation);
+        });
+    }
+
+    /** Returns the size of a step that has room even while its owner's share of held memory is full. */
+    long getMaxStepBytes() {
+        return budget.getMaxShareBytes() / 4;
+    }
+
+    /** Runs a step. A step inside another is covered by that one's reservation. */
+    <T> T callWithMemory(String purpose, long byteCount, Supplier<T> action) {
+        if (byteCount < MIN_RESERVED_BYTES || IN_STEP.isBound()) {
+            return action.get();
+        }
+        try (Reservation _ = budget.reserveBytes(owner + " (passes)", purpose, byteCount, QUEUE_TIMEOUT)) {
+            return ScopedValue.where(IN_STEP, true).call(action::get);
+        }
+    }
+
+    @Override
+    public void close() {
+        statistics.clear();
+        held.close();
+    }
+
+    private void holdBytes(long byteCount) {
+        Blocking.acquire(growthLock, 1);
+        try {
+            if (usedBytes + byteCount > held.getByteCount()) {
+                held.resize(usedBytes + byteCount, growthTimeout);
+            }
+            usedBytes += byteCount;
+        } finally {
+            growthLock.release();
+        }
+    }
+}

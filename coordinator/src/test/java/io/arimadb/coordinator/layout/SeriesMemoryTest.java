@@ -1,0 +1,80 @@
+package io.arimadb.coordinator.layout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.model.series.StatisticKey;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+
+class SeriesMemoryTest {
+    private static final long MIB = 1 << 20;
+    private static final long LONG_ROW_COUNT = 3_000_000_000L;
+
+    private final MemoryBudget budget = new MemoryBudget(180 * MIB);
+    private final BudgetedCache cache = new BudgetedCache(budget, "summaries", 10 * MIB);
+
+    private record Key(long estimateBytes) implements StatisticKey {}
+
+    @Test
+    void ownersThirdLongSeriesQueuesWhileAnotherOwnersStarts() throws InterruptedException {
+        SeriesMemory first = admitSeries("ann", LONG_ROW_COUNT);
+        admitSeries("ann", LONG_ROW_COUNT);
+        CountDownLatch queued = new CountDownLatch(1);
+        var third = CompletableFuture.runAsync(
+                () -> createMemory("ann").waitForAdmission(LONG_ROW_COUNT, 1, queued::countDown),
+                Thread::startVirtualThread);
+        queued.await();
+
+        admitSeries("bob", 50_000).close();
+        assertThat(third).isNotDone();
+        first.close();
+        third.join();
+    }
+
+    @Test
+    void stepRunsWhileHeldMemoryIsFull() {
+        SeriesMemory memory = createMemory("ann");
+        memory.getStatistic(1, new Key(budget.getMaxShareBytes()), () -> 1);
+        long stepBytes = memory.getMaxStepBytes();
+
+        long reservedBytes = memory.callWithMemory(
+                "a step", stepBytes, () -> memory.callWithMemory("its pass", stepBytes, budget::getReservedBytes));
+
+        assertThat(reservedBytes).isEqualTo(budget.getMaxShareBytes() + stepBytes);
+        assertThatThrownBy(() -> memory.getStatistic(2, new Key(MIB), () -> 1))
+                .hasMessageContainingAll("a series with its summaries needs 121 MiB", "memory budget of 180 MiB");
+        memory.close();
+        assertThat(budget.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void seriesKeepsAStatisticThatTheCacheCannot() {
+        SeriesMemory memory = createMemory("ann");
+        memory.getStatistic(1, new Key(MIB), () -> 1);
+        memory.getStatistic(1, new Key(20 * MIB), () -> 1);
+        assertThat(memory.getStatistic(1, new Key(20 * MIB), () -> 2)).isEqualTo(1);
+        memory.close();
+
+        SeriesMemory later = createMemory("bob");
+        assertThat(later.getStatistic(1, new Key(MIB), () -> 2)).isEqualTo(1);
+        assertThat(later.getStatistic(2, new Key(MIB), () -> 2)).isEqualTo(2);
+        assertThat(later.getStatistic(1, new Key(20 * MIB), () -> 2)).isEqualTo(2);
+    }
+
+    private SeriesMemory admitSeries(String owner, long rowCount) {
+        SeriesMemory memory = createMemory(owner);
+        memory.waitForAdmission(rowCount, 1, () -> {
+            throw new AssertionError("the series of " + owner + " was queued");
+        });
+        return memory;
+    }
+
+    private SeriesMemory createMemory(String owner) {
+        return new SeriesMemory(budget, cache, owner, Duration.ZERO);
+    }
+}

@@ -1,0 +1,30 @@
+# What a fit reserves
+
+## Problem
+
+With heaps of 4 GB, three searches of 32 double-seasonal orders ran a leader out of memory, and one fit in chunks of 200 rows
+did the same to every worker. Each allocation had a limit of its own or none, and nothing bounded their sum: states, summaries
+behind soft references, 16 statistics for each chunk, and the sums in flight, which are 2 MB a node at 2^18 lags.
+
+Neither crash remained when this work began, probably because summaries had moved to the canonical tiles. The first case
+had 42 of 96 fits complete after 6 minutes, and the second was refused. The missing bound was the same.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One worst-case reservation for each fit | The longest summary and compensated Hessians are rarely needed, but would decide how many fits run |
+| A reservation at each allocation | A fit that holds states waits for a pass's memory, which other such fits hold: a deadlock |
+| Reservations for steps that wait for nothing else | Chosen: an evaluation on the rows, any other pass, an evaluation on a summary |
+
+A statistic does not fit that pattern, because fits use it until the search ends. If it were only cached, an eviction would
+make each of its thousands of uses a pass. So an open series holds its statistics, in another share than its steps, and is
+admitted only while the longest summary fits in half of that share. Concurrent searches on one series each count it. A third
+share was needed for the user's sessions: their write buffers fill half of a share, so a search in an open transaction would
+have waited for its own commit.
+
+Start states kept for the next evaluation could not be optional memory, since the bits would then depend on the load. They are
+kept up to 1 MiB, and not counted.
+
+Sums in flight are split by running a pass in windows of chunks. That idles workers, but it happens only with hundreds of
+megabytes of sums, when the coordinator's link is the bottleneck anyway.
