@@ -6,6 +6,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ record ArrayCodec(PgType elementType) implements Codec {
     private static final CharMatcher NEEDS_QUOTES = CharMatcher.anyOf("{},\"\\ \t\n\r\f\013");
     private static final Pattern ELEMENT = Pattern.compile(
             "\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^{},\"\\\\]++))(?:,(?=.)|}\\z)", Pattern.DOTALL);
+    private static final Pattern UNSUPPORTED_START = Pattern.compile("\\{\\s*+\\{|\\[[-\\d:]++][\\[=]");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
     @Override
@@ -42,6 +45,12 @@ record ArrayCodec(PgType elementType) implements Codec {
     @Override
     public Object parseText(String text, ZoneId timeZone) {
         String literal = text.strip();
+        if (UNSUPPORTED_START.matcher(literal).lookingAt()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the array %s is not supported, since it has several dimensions or explicit bounds"
+                            .formatted(TextValues.quoteForMessage(text)));
+        }
         checkArgument(literal.startsWith("{") && literal.endsWith("}"));
         List<@Nullable Object> elements = new ArrayList<>();
         if (literal.substring(1, literal.length() - 1).isBlank()) {

@@ -25,9 +25,10 @@ final class DateTimeCodecs {
     static final Codec TIME = new FunctionCodec<>(
             LocalTime.class,
             (value, _) -> formatTime(value.toNanoOfDay() / 1000),
-            (text, _) -> LocalTime.ofNanoOfDay(1000 * DateTimeParser.parseTime(text, 0, text.length)),
+            DateTimeWords.withUnsupportedForms(
+                    (text, _) -> DateTimes.toLocalTime(DateTimeParser.parseTime(text, 0, text.length))),
             value -> Longs.toByteArray(value.toNanoOfDay() / 1000),
-            input -> LocalTime.ofNanoOfDay(Math.multiplyExact(input.getLong(), 1000)));
+            input -> DateTimes.toLocalTime(input.getLong()));
     static final Codec TIMESTAMP = new FunctionCodec<>(
             LocalDateTime.class,
             (value, _) -> formatDateTime(value, ""),

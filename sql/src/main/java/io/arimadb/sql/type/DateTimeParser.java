@@ -43,9 +43,9 @@ public final class DateTimeParser {
     /** Returns microseconds since midnight. A zone is accepted and ignored. */
     static long parseTime(byte[] bytes, int start, int end) {
         DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIME);
+        parser.skipSpaces();
         long micros = parser.readTime();
         parser.readZone(ZoneOffset.UTC);
-        parser.checkField(micros < DateTimes.MICROS_PER_DAY);
         return micros;
     }
 

@@ -10,6 +10,7 @@ import io.arimadb.common.ErrorCode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -76,6 +77,15 @@ public final class DateTimes {
 
     public static LocalDateTime toLocalDateTime(long epochMicros) {
         return LocalDateTime.ofInstant(toInstant(epochMicros), ZoneOffset.UTC);
+    }
+
+    /** Converts microseconds since midnight. */
+    public static LocalTime toLocalTime(long dayMicros) {
+        if (dayMicros == MICROS_PER_DAY) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "the time 24:00:00 is not supported; use an interval");
+        }
+        return LocalTime.ofNanoOfDay(Math.multiplyExact(dayMicros, 1000));
     }
 
     /** Converts a binary date to days since 1970. */

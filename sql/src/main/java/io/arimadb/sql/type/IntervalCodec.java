@@ -5,21 +5,31 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The codec of {@code interval}. The text format is PostgreSQL's {@code IntervalStyle = postgres}. */
 final class IntervalCodec implements Codec {
     private static final Pattern COMPONENT = Pattern.compile(
-            "\\s*+(?<sign>[+-]?)(?:(?<hours>\\d{1,10}):(?<minutes>\\d\\d?)(?::(?<seconds>\\d\\d?(?:\\.\\d{1,9})?))?"
+            "\\s*+(?<sign>[+-]?)\\s*+(?:(?<hours>\\d{1,10}):(?<minutes>[0-5]?\\d)(?::(?<seconds>(?:60|[0-5]?\\d)(?:\\.\\d{1,30})?))?(?![\\d.:])"
+                    + "|(?<years>\\d{1,9})-(?<months>1[01]|0?\\d)(?!\\S)"
                     + "|(?<amount>\\d{1,18}(?:\\.\\d{0,18})?|\\.\\d{1,18})(?:\\s*+(?<unit>[a-z]++),?|(?=\\s++[+-]?\\d++:)|(?<end>\\z)))");
+
+    /** Minutes with fractional seconds, and the alternative format of ISO 8601. */
+    private static final Pattern UNSUPPORTED =
+            Pattern.compile("(?<![\\d:])\\d++:\\d++\\.|^p(?:\\d++-|\\d{8}|t\\d++:|t\\d{6}$)");
+
     private static final Pattern ISO_DURATION =
             Pattern.compile("p(?=.)((?:-?[\\d.]++[ymwd])*+)(?:t((?:-?[\\d.]++[hms])++))?");
     private static final String NEGATION_SUFFIX = " ago";
@@ -58,6 +68,12 @@ final class IntervalCodec implements Codec {
         if (iso.matches()) {
             return parseComponents(iso.group(1).replace("m", "mon") + Strings.nullToEmpty(iso.group(2)), 1);
         }
+        if (UNSUPPORTED.matcher(normalized).find()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the interval %s is not supported; write it as 1 year 2 days 03:04:05.6"
+                            .formatted(TextValues.quoteForMessage(text)));
+        }
         return normalized.endsWith(NEGATION_SUFFIX)
                 ? parseComponents(normalized.substring(0, normalized.length() - NEGATION_SUFFIX.length()), -1)
                 : parseComponents(normalized, 1);
@@ -66,9 +82,14 @@ final class IntervalCodec implements Codec {
     private static PgInterval parseComponents(String normalized, int overallSign) {
         Matcher matcher = COMPONENT.matcher(normalized);
         PgInterval sum = new PgInterval(0, 0, 0);
+        Set<String> usedUnits = new HashSet<>();
         int position = 0;
         do {
             checkArgument(matcher.region(position, normalized.length()).lookingAt());
+            for (String unit :
+                    matcher.group("hours") != null ? List.of("hour", "minute", "second") : List.of(getUnit(matcher))) {
+                checkArgument(usedUnits.add(unit), "repeated interval unit %s", unit);
+            }
             PgInterval component = parseComponent(matcher);
             int sign = matcher.group("sign").equals("-") ? -overallSign : overallSign;
             sum = new PgInterval(
@@ -81,16 +102,22 @@ final class IntervalCodec implements Codec {
     }
 
     private static PgInterval parseComponent(Matcher matcher) {
+        if (matcher.group("years") != null) {
+            return new PgInterval(
+                    Math.toIntExact(
+                            12 * Long.parseLong(matcher.group("years")) + Long.parseLong(matcher.group("months"))),
+                    0,
+                    0);
+        }
         if (matcher.group("hours") != null) {
             long minutes = 60 * Long.parseLong(matcher.group("hours")) + Long.parseLong(matcher.group("minutes"));
             BigDecimal seconds = new BigDecimal(Objects.requireNonNullElse(matcher.group("seconds"), "0"));
             return scaleUnit(seconds.add(BigDecimal.valueOf(60 * minutes)), 0, 0, DateTimes.MICROS_PER_SECOND);
         }
         BigDecimal amount = new BigDecimal(matcher.group("amount"));
-        // A number without a unit is seconds at the end, and days before a time.
-        String unit =
-                Objects.requireNonNullElse(matcher.group("unit"), matcher.group("end") != null ? "second" : "day");
-        return switch (DateTimes.normalizeUnit(unit)) {
+        String unit = getUnit(matcher);
+        return switch (unit) {
+            case "millennium" -> scaleYears(amount, 1000);
             case "century" -> scaleYears(amount, 100);
             case "decade" -> scaleYears(amount, 10);
             case "year" -> scaleYears(amount, 1);
@@ -104,6 +131,12 @@ final class IntervalCodec implements Codec {
             case "microsecond" -> scaleUnit(amount, 0, 0, 1);
             default -> throw new IllegalArgumentException("unknown interval unit " + unit);
         };
+    }
+
+    /** A number without a unit is seconds at the end, and days before a time. */
+    private static String getUnit(Matcher matcher) {
+        String defaultUnit = matcher.group("years") != null ? "month" : matcher.group("end") != null ? "second" : "day";
+        return DateTimes.normalizeUnit(Objects.requireNonNullElse(matcher.group("unit"), defaultUnit));
     }
 
     /** A fraction of a year is rounded to whole months. */

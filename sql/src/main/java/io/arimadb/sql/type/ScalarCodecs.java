@@ -1,7 +1,9 @@
 package io.arimadb.sql.type;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.common.primitives.Shorts;
@@ -68,7 +70,7 @@ final class ScalarCodecs {
     static final Codec UUID_CODEC = new FunctionCodec<>(
             UUID.class,
             (value, _) -> value.toString(),
-            (text, _) -> UUID.fromString(decodeString(text)),
+            (text, _) -> parseUuid(decodeString(text)),
             value -> ByteBuffer.allocate(16)
                     .putLong(value.getMostSignificantBits())
                     .putLong(value.getLeastSignificantBits())
@@ -85,6 +87,12 @@ final class ScalarCodecs {
         byte[] bytes = new byte[input.remaining()];
         input.get(bytes);
         return bytes;
+    }
+
+    private static UUID parseUuid(String text) {
+        String digits = CharMatcher.anyOf("{-}").removeFrom(text);
+        checkArgument(digits.length() == 32);
+        return new UUID(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
     }
 
     private static byte[] parseBytes(byte[] text) {

@@ -37,8 +37,8 @@ public final class TextValues {
     public static boolean parseBoolean(byte[] bytes, int start, int end) {
         String text = decodeUtf8(bytes, start, end);
         return switch (Ascii.toLowerCase(text.trim())) {
-            case "t", "true", "y", "yes", "on", "1" -> true;
-            case "f", "false", "n", "no", "off", "0" -> false;
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
             default -> throw createSyntaxError(PgType.BOOL, text);
         };
     }

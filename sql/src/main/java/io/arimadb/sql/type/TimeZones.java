@@ -22,6 +22,10 @@ public final class TimeZones {
     private static final Pattern POSIX_OFFSET =
             Pattern.compile("(?:[a-zA-Z]{3,6}|<[^>]{1,9}>)?([+-]?)(0?\\d|1[0-5])(?::([0-5]\\d))?");
 
+    /** The form of PostgreSQL's other abbreviations, and of a POSIX rule for summer time. */
+    private static final Pattern UNSUPPORTED_ZONE = Pattern.compile(
+            "[a-z]{2,5}t|ms[dk]|bra|[a-z]{3,6}[+-]?[\\d:]{1,8}[a-z]{3,6}[\\w,.:/+-]{0,50}", Pattern.CASE_INSENSITIVE);
+
     /** The common abbreviations, with the meanings of PostgreSQL's default set: IST is Israel's, and CST American. */
     private static final ImmutableMap<String, ZoneId> OFFSETS_BY_ABBREVIATION = indexAbbreviations("""
             Z=Z ZULU=Z UT=Z UTC=Z GMT=Z WET=Z BST=+01 CET=+01 MET=+01 MEZ=+01 WAT=+01 CEST=+02 MEST=+02 MESZ=+02 EET=+02
@@ -41,7 +45,13 @@ public final class TimeZones {
     /** Resolves a zone in a literal or a function's argument, where an abbreviation is a fixed offset, even CET. */
     static Optional<ZoneId> findNamedZone(String name) {
         ZoneId offset = OFFSETS_BY_ABBREVIATION.get(Ascii.toUpperCase(name));
-        return offset != null ? Optional.of(offset) : findRegionOrOffset(name);
+        Optional<ZoneId> zone = offset != null ? Optional.of(offset) : findRegionOrOffset(name);
+        if (zone.isEmpty() && UNSUPPORTED_ZONE.matcher(name).matches()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "time zone \"%s\" is not supported; use a name such as Australia/Melbourne".formatted(name));
+        }
+        return zone;
     }
 
     /** Resolves the zone of AT TIME ZONE, or throws. */

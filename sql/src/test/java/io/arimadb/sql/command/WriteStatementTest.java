@@ -142,7 +142,7 @@ class WriteStatementTest extends SqlTestBase {
                 .hasMessageContainingAll("\"id\"", "40000");
         assertSqlError("0A000", () -> execute("DELETE FROM t WHERE ts = 1 AND id = 2"));
         assertSqlError("0A000", () -> execute("INSERT INTO t VALUES (1, unnest(ARRAY[2, 3]))"));
-        assertSqlError("42883", () -> execute("DELETE FROM t WHERE ts > 0 IS FALSE"));
+        assertSqlError("42804", () -> execute("DELETE FROM t WHERE ts > 0 IS FALSE"));
         assertThat(queryRows("TABLE t")).containsExactly("1|1");
     }
 }

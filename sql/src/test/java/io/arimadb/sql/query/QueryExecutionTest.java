@@ -158,6 +158,10 @@ class QueryExecutionTest extends SqlTestBase {
             strings = {
                 "SELECT '{}'::jsonb",
                 "SELECT json_agg(1)",
+                "SELECT timestamptz '2024-01-01 10:00 MSK'",
+                "SELECT '23:59:59.9'::time(0)",
+                "SELECT 'a b' ~ '[[:<:]]b'",
+                "SELECT count(*) OVER (ORDER BY now() RANGE '1 day' PRECEDING) HAVING true",
                 "SELECT date 'Jan 5, 2024'",
                 "SELECT to_char(1, 'L9')",
                 "SELECT 1 ORDER BY 1 FETCH FIRST ROW WITH TIES",

@@ -86,7 +86,19 @@ class PgTypeTest {
             TIMESTAMP  | 2020-01-01 01:00 PM | 0A000
             TIMESTAMP  | 0044-03-15 BC       | 0A000
             TIMESTAMP  | infinity            | 0A000
-            INT4_ARRAY | {{1},{2}}           | 22P02
+            TIMESTAMP  | 20200101 010000     | 0A000
+            TIMESTAMP  | n/a                 | 22007
+            TIMESTAMP  | 2020-01-01 1:00 xyz | 22007
+            DATE       | 12                  | 22007
+            TIME       | 24:00               | 0A000
+            TIME       | 24:01               | 22008
+            TIME       | 1:30 pm             | 0A000
+            INTERVAL   | 1:2.5               | 0A000
+            INTERVAL   | 1:70                | 22007
+            INTERVAL   | 1 day 1 day         | 22007
+            BOOL       | o                   | 22P02
+            INT4_ARRAY | {{1},{2}}           | 0A000
+            INT4_ARRAY | {1,{2}}             | 22P02
             """)
     void refusesInvalidTextAndNamesIt(PgType type, String input, String expectedSqlState) {
         assertSqlError(expectedSqlState, () -> type.parseText(input, MELBOURNE)).hasMessageContaining(input);

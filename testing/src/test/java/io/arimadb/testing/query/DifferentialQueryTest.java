@@ -26,7 +26,7 @@ class DifferentialQueryTest {
     @AfterAll
     static void dropTables() throws SQLException {
         if (servers != null) {
-            servers.executeOnBoth("DROP TABLE IF EXISTS readings, demand, zoned, days, nothing");
+            servers.executeOnBoth("DROP TABLE IF EXISTS readings, demand, zoned, days, nothing, extremes");
             servers.close();
         }
     }

@@ -42,12 +42,11 @@ class GeneratedQueryTest {
                 ServerPair.Comparison comparison =
                         servers.compareQuery(expandSymbol("query", 2 + random.nextInt(MAX_DEPTH - 1)));
                 answeredCount += comparison.expected().isSuccess() ? 1 : 0;
-                // Which error a query raises, or whether it reaches a data error at all, depends on the plan.
+                // Which of its errors a query raises depends on the plan.
                 boolean isBothErrors = !comparison.expected().isSuccess()
-                        && !comparison.actual().isSuccess();
-                if (!comparison.isIdentical()
-                        && !isBothErrors
-                        && !comparison.expected().sqlState().startsWith("22")) {
+                        && !comparison.actual().isSuccess()
+                        && !comparison.actual().sqlState().startsWith("XX");
+                if (!comparison.isIdentical() && !isBothErrors) {
                     differences.add("\n" + setting + ";" + comparison);
                 }
             }

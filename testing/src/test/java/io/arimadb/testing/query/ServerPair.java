@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A connection to arimadb and one to PostgreSQL, which receive the same statements. */
@@ -26,8 +27,11 @@ final class ServerPair implements AutoCloseable {
     /** Sums of doubles depend on their order, and arimadb divides numerics in double precision. */
     private static final double RELATIVE_TOLERANCE = 1e-11;
 
-    /** For a difference of nearly equal sums. */
+    /** For a sum whose terms cancel, which is exactly zero in one order and not in another. */
     private static final double ABSOLUTE_TOLERANCE = 1e-13;
+
+    /** Only these queries may use {@link #ABSOLUTE_TOLERANCE}, which would hide an underflow in any other. */
+    private static final Pattern CANCELLING_SUM = Pattern.compile("\\b(?:corr|covar_\\w+|regr_\\w+)\\(|sum\\(price\\)");
 
     private static final String SUCCESS = "00000";
 
@@ -55,11 +59,12 @@ final class ServerPair implements AutoCloseable {
         }
 
         private OptionalInt findDifferentRow() {
+            double zeroTolerance = CANCELLING_SUM.matcher(sql).find() ? ABSOLUTE_TOLERANCE : 0;
             return IntStream.range(0, Math.min(actual.rows.size(), expected.rows.size()))
                     .filter(index -> !Streams.zip(
                                     actual.rows.get(index).stream(),
                                     expected.rows.get(index).stream(),
-                                    ServerPair::isEqualValue)
+                                    (first, second) -> isEqualValue(first, second, zeroTolerance))
                             .allMatch(Boolean::booleanValue))
                     .findFirst();
         }
@@ -114,13 +119,13 @@ final class ServerPair implements AutoCloseable {
         }
     }
 
-    private static boolean isEqualValue(Object actual, Object expected) {
+    private static boolean isEqualValue(Object actual, Object expected, double zeroTolerance) {
         return Objects.equals(actual, expected)
                 || (actual instanceof Double first
                         && expected instanceof Double second
                         && Math.abs(first - second)
                                 <= RELATIVE_TOLERANCE * Math.min(Math.abs(first), Math.abs(second))
-                                        + (first == 0 || second == 0 ? ABSOLUTE_TOLERANCE : 0));
+                                        + (first == 0 || second == 0 ? zeroTolerance : 0));
     }
 
     private static Outcome runQuery(Connection connection, String sql) {

@@ -193,3 +193,32 @@ SELECT 1 << 31, -1 << 2, -8 >> 1, 1::bigint << 33, upper('straße'), ltrim(E'\u0
 SELECT to_char(0.1::float8 + 0.2, '0.00000000000000000'), to_char(1.1::real, '9.99999999'), substring('aab' FROM 'a*(?:ab)?');
 WITH ties AS (SELECT 1 AS rows) SELECT rows FROM (TABLE ties) x;
 SELECT date(at), count(*) FROM zoned GROUP BY date ORDER BY date;
+-- Results out of range
+SELECT 1e308::float8 * ts FROM readings;
+SELECT -1e308::float8 - 1e308::float8;
+SELECT 1e-300::float8 / (SELECT 1e300::float8);
+SELECT 3e38::real * ratio FROM readings;
+SELECT 1e-60::float8::real;
+SELECT exp(value * 10) FROM readings;
+SELECT power(1e-300::float8, 2);
+SELECT sum(1e308::float8) OVER (ORDER BY ts) FROM readings;
+SELECT stddev(1e300::float8 * ts) FROM readings;
+SELECT corr(1e300::float8 * ts, ts) FROM readings;
+SELECT sum(value) FROM extremes WHERE ts < 3;
+SELECT sum(ratio) FROM extremes;
+SELECT sum(value), avg(value) FROM extremes WHERE ts > 1;
+SELECT sum(value * 1), stddev_pop(value), regr_intercept(value, ts), sum(DISTINCT value ORDER BY value) FROM extremes WHERE ts > 2;
+SELECT 'Infinity'::float8 * 2, 1 / 'Infinity'::float8, 0::float8 * 5, power(-1, 'Infinity'::float8), 1::int2 << 15, degrees(1), radians(90);
+-- Frames whose bounds would move backwards
+SELECT t, count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING), count(*) OVER (ORDER BY t DESC RANGE BETWEEN '1 day' PRECEDING AND '1 day' FOLLOWING) FROM generate_series(timestamptz '2024-04-05', '2024-04-09', '20 min') t ORDER BY 1;
+SELECT t, count(*) OVER (PARTITION BY k ORDER BY t RANGE BETWEEN '1 month' PRECEDING AND '1 month' FOLLOWING), (SELECT k + 1) FROM generate_series(timestamp '2024-01-25', '2024-04-02', '7 hours') t, generate_series(1, 2) k WHERE t > '2024-01-26' ORDER BY 1, 3;
+SELECT date_trunc('hour', t), sum(count(*)) OVER (ORDER BY date_trunc('hour', t) RANGE '1 day' PRECEDING) FROM generate_series(timestamptz '2024-10-04', '2024-10-08', '20 min') t GROUP BY 1 ORDER BY 1;
+-- Literals, names and patterns
+SELECT 1 IS TRUE;
+SELECT 1_000;
+SELECT max(valid) FROM readings;
+SELECT ts, valid IS UNKNOWN, valid IS NOT UNKNOWN, ts::int::bool IS TRUE FROM readings ORDER BY 1;
+SELECT 'tr'::boolean, 'of'::boolean, interval '1-2', interval '-1-2 3 4:05', interval '1 day + 2 hours', interval '0:0:1.1234567891', 'abc'::"char", to_date('2024 - 03', 'YYYY-MM');
+SELECT make_time(1, 1, 60.5);
+WITH a AS (SELECT 1 AS x) SELECT * FROM (WITH "A" AS (SELECT 2 AS x) SELECT * FROM a) y;
+SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), substring('xy123z' FROM 'y*?([0-9]{1,3})'), '+' ~ '[[:punct:]]', '٣' ~ '\d', 'A' ~ '(?i)a', '++' ~ '\++';

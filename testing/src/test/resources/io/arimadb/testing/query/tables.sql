@@ -14,3 +14,5 @@ INSERT INTO zoned VALUES ('2020-04-05 02:30:00+11', 1), ('2020-04-05 02:30:00+10
 CREATE TABLE days (day date, total integer);
 INSERT INTO days VALUES ('2020-02-29', 1), ('2020-03-01', 2), ('1969-12-31', 3), ('2020-04-05', 4);
 CREATE TABLE nothing (ts integer, value double precision);
+CREATE TABLE extremes (ts integer, value double precision, ratio real);
+INSERT INTO extremes VALUES (1, 1e308, 3e38), (2, 1e308, 3e38), (3, 'Infinity', 1), (4, 1, 1);

@@ -8,7 +8,9 @@ import io.arimadb.sql.type.PgInterval;
 import io.arimadb.sql.type.TimeZones;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -67,6 +69,41 @@ final class DateTimeFunctions {
                 sign * (days < 0 ? months - 1 : months),
                 sign * (days < 0 ? days + earlier.toLocalDate().lengthOfMonth() : days),
                 sign * Math.floorMod(micros, DateTimes.MICROS_PER_DAY));
+    }
+
+    public static LocalDate createDate(int year, int month, int day) {
+        if (year < 1) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "year %d is not supported; the first year is 1".formatted(year));
+        }
+        return LocalDate.of(year, month, day);
+    }
+
+    /** Returns the microseconds since midnight, which can reach 24:00. */
+    public static long computeDayMicros(int hour, int minute, double second) {
+        double secondMicros = Math.rint(second * DateTimes.MICROS_PER_SECOND);
+        long micros = (60L * hour + minute) * 60 * DateTimes.MICROS_PER_SECOND + (long) secondMicros;
+        if (hour < 0
+                || hour > 24
+                || minute < 0
+                || minute > 59
+                || !(secondMicros >= 0 && secondMicros <= 60e6)
+                || micros > DateTimes.MICROS_PER_DAY) {
+            throw new ArimadbException(
+                    ErrorCode.DATETIME_FIELD_OVERFLOW,
+                    "time field value out of range: %d:%d:%s".formatted(hour, minute, second));
+        }
+        return micros;
+    }
+
+    public static LocalDateTime createTimestamp(int year, int month, int day, int hour, int minute, double second) {
+        return createDate(year, month, day)
+                .atStartOfDay()
+                .plus(computeDayMicros(hour, minute, second), ChronoUnit.MICROS);
+    }
+
+    public static LocalTime createTime(long dayMicros) {
+        return DateTimes.toLocalTime(dayMicros);
     }
 
     /** Converts an ISO offset such as {@code +03}, which counts eastward, to a POSIX one. A name is unchanged. */

@@ -40,6 +40,7 @@ public final class JavaFunctions {
             DateTimeFields.class,
             DateTimeFunctions.class,
             DateTimeTemplates.class,
+            FloatFunctions.class,
             IntervalFunctions.class,
             NumberTemplates.class,
             NumericFunctions.class,

@@ -73,14 +73,12 @@ final class NumericFunctions {
         return toDecimal(dividend).divideToIntegralValue(toDecimal(divisor)).doubleValue();
     }
 
-    public static double computePower(double base, double exponent) {
-        double power = base == 1 ? 1 : Math.pow(base, exponent);
-        if (!Double.isFinite(power) && Double.isFinite(base) && Double.isFinite(exponent)) {
+    public static double checkAtLeastOne(double argument) {
+        if (argument < 1) {
             throw new ArimadbException(
-                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "%s raised to the power %s is undefined or out of range".formatted(base, exponent));
+                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "argument %s must be at least 1".formatted(argument));
         }
-        return power;
+        return argument;
     }
 
     public static int findBucket(double value, double low, double high, int bucketCount) {

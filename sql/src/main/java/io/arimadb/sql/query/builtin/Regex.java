@@ -16,9 +16,17 @@ import java.util.regex.PatternSyntaxException;
 /**
  * A regular expression in PostgreSQL's syntax, run by {@link Pattern}.
  *
- * @param prefersLongest whether alternatives must be compared, since PostgreSQL takes the longest and Java the first
+ * @param preference which of the matches at the first position applies
  */
-record Regex(Pattern pattern, boolean prefersLongest) {
+record Regex(Pattern pattern, Preference preference) {
+    /** Java takes the first match that it finds. PostgreSQL takes the longest, or the shortest after a first lazy quantifier. */
+    enum Preference {
+        FIRST,
+        LONGEST,
+        SHORTEST,
+        UNSUPPORTED
+    }
+
     private static final int CACHE_CHARS = 100_000;
 
     /** Matches a bracket expression, an escape, or a character with another meaning in Java. */
@@ -28,7 +36,16 @@ record Regex(Pattern pattern, boolean prefersLongest) {
 
     private static final Pattern MEMBER = Pattern.compile("\\[:(\\w++):]|\\\\.|[]\\[&]", Pattern.DOTALL);
     private static final Pattern ALTERNATIVE = Pattern.compile("\\||\\)[*+?{]");
-    private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
+    private static final Pattern QUANTIFIER = Pattern.compile("(?:[*+]|(?<!\\()\\?|,\\d*+})(?<lazy>\\??)");
+
+    /** Options, comments, directors and possessive quantifiers, in a pattern without escapes and bracket expressions. */
+    private static final Pattern UNSUPPORTED_SYNTAX =
+            Pattern.compile("(?!^\\(\\?i\\))\\(\\?(?![:=!]|<[=!])|^\\*\\*\\*|[*+?}]\\+");
+
+    /** The escapes and bracket elements that have another meaning in Java, or none. Other escapes fill the first group. */
+    private static final Pattern UNSUPPORTED_ELEMENT = Pattern.compile(
+            "\\\\(?:x(?!\\p{XDigit}{2}(?!\\p{XDigit}))|0|\\d\\d|[CE-LN-RTUVXghi-lo-qz])|\\[\\[:[<>]|\\[\\^?\\[[=.]|(\\\\.)",
+            Pattern.DOTALL);
 
     private static final Cache<List<String>, Regex> CACHE = CacheBuilder.newBuilder()
             .maximumWeight(CACHE_CHARS)
@@ -42,6 +59,7 @@ record Regex(Pattern pattern, boolean prefersLongest) {
 
     /** Returns the first {@code maxCount} matches that do not overlap. Interrupting the thread cancels the search. */
     List<MatchResult> findMatches(String text, int maxCount) {
+        checkSupported(preference != Preference.UNSUPPORTED, "both | and a non-greedy quantifier");
         Matcher matcher = pattern.matcher(new InterruptibleText(text))
                 .useTransparentBounds(true)
                 .useAnchoringBounds(false);
@@ -51,7 +69,10 @@ record Regex(Pattern pattern, boolean prefersLongest) {
                         && position <= text.length()
                         && matcher.region(position, text.length()).find(); ) {
             MatchResult match = matcher.toMatchResult();
-            for (int end = text.length(); prefersLongest && end > match.end(); end--) {
+            int step = preference == Preference.SHORTEST ? 1 : -1;
+            for (int end = step > 0 ? match.start() : text.length();
+                    preference != Preference.FIRST && Integer.signum(match.end() - end) == step;
+                    end += step) {
                 if (matcher.region(match.start(), end).matches()) {
                     match = matcher.toMatchResult();
                 }
@@ -75,6 +96,14 @@ record Regex(Pattern pattern, boolean prefersLongest) {
             throw new ArimadbException(
                     ErrorCode.FEATURE_NOT_SUPPORTED, "regular expression flags other than g and i are not supported");
         }
+        String structure = ELEMENT.matcher(source).replaceAll("a");
+        checkSupported(
+                !UNSUPPORTED_SYNTAX.matcher(structure).find(),
+                "a comment, a possessive quantifier or an option other than (?i)");
+        UNSUPPORTED_ELEMENT
+                .matcher(source)
+                .results()
+                .forEach(element -> checkSupported(element.group(1) != null, element.group()));
         String translated =
                 ELEMENT.matcher(source).replaceAll(element -> Matcher.quoteReplacement(translateElement(element)));
         try {
@@ -84,11 +113,32 @@ record Regex(Pattern pattern, boolean prefersLongest) {
                             Pattern.DOTALL
                                     | Pattern.UNICODE_CHARACTER_CLASS
                                     | (flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0)),
-                    ALTERNATIVE.matcher(source).find()
-                            && !LAZY_QUANTIFIER.matcher(source).find());
+                    findPreference(structure));
         } catch (PatternSyntaxException e) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE, "invalid regular expression: " + e.getDescription(), e);
+        }
+    }
+
+    private static Preference findPreference(String structure) {
+        List<Boolean> lazyFlags = QUANTIFIER
+                .matcher(structure)
+                .results()
+                .map(quantifier -> !quantifier.group("lazy").isEmpty())
+                .toList();
+        if (!lazyFlags.contains(true)) {
+            return ALTERNATIVE.matcher(structure).find() ? Preference.LONGEST : Preference.FIRST;
+        }
+        return structure.contains("|")
+                ? Preference.UNSUPPORTED
+                : lazyFlags.getFirst() ? Preference.SHORTEST : Preference.LONGEST;
+    }
+
+    private static void checkSupported(boolean isSupported, String feature) {
+        if (!isSupported) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a regular expression with %s is not supported".formatted(feature));
         }
     }
 
@@ -108,16 +158,22 @@ record Regex(Pattern pattern, boolean prefersLongest) {
             case "\\M" -> "\\b(?<=\\w)";
             case "\\b" -> "\\x08";
             case "\\B" -> "\\\\";
+            case "\\d" -> "[0-9]";
+            case "\\D" -> "[^0-9]";
             case "\\v" -> "\\x0B";
             default -> element.group();
         };
     }
 
     private static String translateMember(MatchResult member) {
-        if (member.group(1) != null) {
-            return member.group(1).equals("word") ? "\\w" : "\\p{" + member.group(1) + "}";
-        }
-        return member.group().length() == 1 ? "\\" + member.group() : member.group();
+        return switch (member.group()) {
+            case "[:word:]" -> "\\w";
+            case "[:digit:]", "\\d" -> "[0-9]";
+            case "[:punct:]" -> "\\p{P}\\p{S}";
+            case "\\b" -> "\\x08";
+            case "[", "]", "&" -> "\\" + member.group();
+            default -> member.group(1) != null ? "\\p{" + member.group(1) + "}" : member.group();
+        };
     }
 
     /** Backtracking can take exponential time, and {@link Matcher} ignores interrupts. */

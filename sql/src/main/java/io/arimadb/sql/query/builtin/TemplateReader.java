@@ -46,6 +46,12 @@ final class TemplateReader {
         for (int index = 0; index < elements.size() && position < text.length(); index++) {
             DateTimeTemplate.Element element = elements.get(index);
             if (element.keyword().isEmpty()) {
+                // Spaces around a separator do not count, unless the template has them too.
+                if (element.text().length() == 1
+                        && !element.text().isBlank()
+                        && text.substring(position).stripLeading().startsWith(element.text())) {
+                    skipWhile(CharMatcher.whitespace());
+                }
                 skipLiteral(element.text());
                 continue;
             }

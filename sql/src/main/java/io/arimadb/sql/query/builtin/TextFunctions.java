@@ -54,6 +54,13 @@ final class TextFunctions {
                 .toString();
     }
 
+    public static int checkCodePoint(int codePoint) {
+        if (codePoint == 0) {
+            throw new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "null character not permitted");
+        }
+        return codePoint;
+    }
+
     public static String capitalizeWords(String text) {
         return WORD.matcher(text)
                 .replaceAll(word -> toUpperCase(word.group(1)) + word.group(2).toLowerCase(Locale.ROOT));
@@ -95,7 +102,9 @@ final class TextFunctions {
                 int index = specifier.group(1) == null ? nextIndex : Integer.parseInt(specifier.group(1)) - 1;
                 if (specifier.group(4) == null || index >= arguments.size()) {
                     throw new ArimadbException(
-                            ErrorCode.INVALID_PARAMETER_VALUE,
+                            specifier.group(4) == null
+                                    ? ErrorCode.FEATURE_NOT_SUPPORTED
+                                    : ErrorCode.INVALID_PARAMETER_VALUE,
                             "format needs an argument for each %s, %I and %L, and takes no other specifier");
                 }
                 nextIndex = index + 1;
@@ -114,7 +123,13 @@ final class TextFunctions {
     private static String formatArgument(@Nullable String argument, String conversion) {
         return switch (conversion) {
             case "L" -> argument == null ? "NULL" : quoteLiteral(argument);
-            case "I" -> quoteIdentifier(Strings.nullToEmpty(argument));
+            case "I" -> {
+                if (argument == null) {
+                    throw new ArimadbException(
+                            ErrorCode.INVALID_PARAMETER_VALUE, "null values cannot be formatted as an SQL identifier");
+                }
+                yield quoteIdentifier(argument);
+            }
             default -> Strings.nullToEmpty(argument);
         };
     }

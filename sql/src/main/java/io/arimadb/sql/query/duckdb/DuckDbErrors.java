@@ -34,6 +34,12 @@ final class DuckDbErrors {
                     "Binder Error: .*? must be a constant.*",
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a string_agg delimiter or percentile fraction that is not constant is not supported"),
+            new Rule(
+                    "Binder Error: subqueries in lambda",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a subquery as this argument is not supported"),
+            new Rule(
+                    "Binder Error: (.*(?:is not supported|must not be NULL).*)", ErrorCode.FEATURE_NOT_SUPPORTED, "$1"),
             new Rule("Binder Error: (Cannot compare.*)", ErrorCode.UNDEFINED_FUNCTION, "$1"),
             new Rule("(?:Binder|Mismatch Type) Error: (Cannot (?:mix|deduce).*)", ErrorCode.DATATYPE_MISMATCH, "$1"),
             new Rule("(?:Binder|Parser|Syntax|Catalog) Error: (.*)", ErrorCode.SYNTAX_ERROR, "$1"),

@@ -10,9 +10,11 @@ import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.builtin.FloatFunctions;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.ColumnType;
@@ -63,6 +65,14 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
             return !functionName.equals("count_star");
         }
 
+        private static Number getCheckedSum(ColumnAggregates column, boolean isReal) {
+            Number sum = requireNonNull(column.sum());
+            var _ = FloatFunctions.checkOverflow(
+                    isReal ? sum.floatValue() : sum.doubleValue(),
+                    Casts.isFinite(requireNonNull(column.min())) && Casts.isFinite(requireNonNull(column.max())));
+            return sum;
+        }
+
         private @Nullable Object getValue(ColumnAggregates column) {
             if (functionName.equals("count")) {
                 return column.valueCount();
@@ -70,8 +80,8 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
             return column.valueCount() == 0
                     ? null
                     : switch (functionName) {
-                        case "sum" -> column.sum();
-                        case "avg" -> requireNonNull(column.sum()).doubleValue() / column.valueCount();
+                        case "sum" -> getCheckedSum(column, columnType == ColumnType.REAL);
+                        case "avg" -> getCheckedSum(column, false).doubleValue() / column.valueCount();
                         // A scan accepts dates and timestamps in their stored form.
                         case "min" -> column.min();
                         default -> column.max();

@@ -21,9 +21,6 @@ import java.util.Set;
  * other kind of reference or statement is refused, so a query cannot reach DuckDB's own tables and table functions.
  */
 final class Analyzer {
-    /** Keeps the name of a common table expression from ever resolving to an object of DuckDB. */
-    private static final String COMMON_TABLE_SUFFIX = ":cte";
-
     private final Compiler compiler;
     /** The analyzed common table expressions in scope, outermost first. */
     private final List<Node> commonTables;
@@ -45,14 +42,14 @@ final class Analyzer {
         for (Node commonTable : query.getNode("cte_map").getNodes("map")) {
             analyzeTree(commonTable);
             commonTableNames.add(commonTable.getText("key"));
-            commonTables.add(commonTable.setField("key", commonTable.getText("key") + COMMON_TABLE_SUFFIX));
+            commonTables.add(commonTable.setField("key", encodeCommonTableName(commonTable.getText("key"))));
         }
         switch (query.getText("type")) {
             case "SELECT_NODE" -> analyzeSelect(query);
             case "SET_OPERATION_NODE" -> query.getChildren("cte_map").forEach(this::analyzeTree);
             case "RECURSIVE_CTE_NODE" -> {
                 commonTableNames.add(query.getText("cte_name"));
-                query.setField("cte_name", query.getText("cte_name") + COMMON_TABLE_SUFFIX);
+                query.setField("cte_name", encodeCommonTableName(query.getText("cte_name")));
                 query.getChildren("cte_map").forEach(this::analyzeTree);
             }
             default -> throw createUnsupportedError("a data-modifying statement in a query");
@@ -128,7 +125,7 @@ final class Analyzer {
         if (table.hasValue("catalog_name")) {
             throw createUnsupportedError("a database name in a table reference");
         } else if (schema.isEmpty() && commonTableNames.contains(name)) {
-            table.setField("table_name", name + COMMON_TABLE_SUFFIX);
+            table.setField("table_name", encodeCommonTableName(name));
         } else if (catalogView.isPresent()) {
             table.setField("table_name", catalogView.get());
         } else if (!schema.isEmpty() && !schema.equals("public")) {
@@ -164,6 +161,11 @@ final class Analyzer {
         String schema = node.getText("schema");
         String prefix = schema.isEmpty() || schema.equals("public") ? "" : schema + ".";
         return node.hasClass("FUNCTION") ? Functions.findFunction(prefix + node.getFunctionName()) : Optional.empty();
+    }
+
+    /** DuckDB ignores case, so each capital is marked. The suffix keeps the name from resolving to an object of DuckDB. */
+    private static String encodeCommonTableName(String name) {
+        return name.replaceAll("[A-Z^]", "^$0") + ":cte";
     }
 
     private static void setDefaultAlias(Node table, String alias) {

@@ -53,6 +53,9 @@ public final class TokenRewriter {
                     .put(List.of("#"), "the operator #")
                     .put(List.of("|/"), "the operator |/")
                     .put(List.of("||/"), "the operator ||/")
+                    .put(List.of("=="), "the operator ==")
+                    .put(List.of("//"), "the operator //")
+                    .put(List.of("ifnull", "("), "ifnull, for which there is coalesce,")
                     // DuckDB parses the operator ~ as its Boolean function of this name.
                     .put(List.of("regexp_matches", "("), "regexp_matches")
                     .buildOrThrow();
@@ -102,6 +105,11 @@ public final class TokenRewriter {
             return skipCollation(matches(1, "pg_catalog", ".") ? 3 : 1);
         }
         checkSupported();
+        if (matches(0, "is", "unknown") || matches(0, "is", "not", "unknown")) {
+            // The parser would read IS NULL, which accepts any type.
+            output.add(matches(1, "not") ? "is distinct from null::bool" : "is not distinct from null::bool");
+            return matches(1, "not") ? 3 : 2;
+        }
         if (matches(0, "array", "(") || matches(0, "lateral", "(")) {
             // The parser leaves no trace of either word, so each becomes a function of its subquery.
             output.add(SqlQuoting.quoteIdentifier(getValue(0)) + "((");
@@ -119,6 +127,13 @@ public final class TokenRewriter {
     private void checkSupported() {
         if (matches(-1, "as") || matches(-1, ".")) {
             return;
+        }
+        if (hasKind(0, Token.Kind.NUMBER)
+                && hasKind(1, Token.Kind.WORD)
+                && tokens.get(index).end() == tokens.get(index + 1).start()) {
+            throw new ArimadbException(
+                    ErrorCode.SYNTAX_ERROR,
+                    "trailing junk after numeric literal at or near \"%s%s\"".formatted(getValue(0), getValue(1)));
         }
         if (matches(0, "into")) {
             throw createUnsupportedError("SELECT INTO");

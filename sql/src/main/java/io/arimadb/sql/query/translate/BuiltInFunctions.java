@@ -45,13 +45,13 @@ public final class BuiltInFunctions {
             "session_user",
             "user");
 
-    /** The functions of PostgreSQL that are missing here, so that calling one is not reported as a misspelling. */
+    /** The functions of PostgreSQL that are missing here or lack overloads, so that calling one is not reported as a misspelling. */
     private static final Pattern UNSUPPORTED_NAMES = Pattern.compile("""
             jsonb?_(?:agg|array|build|each|extract|insert|object|path|populate|pretty|set|strip|to|typeof)\\w*
             | (?:regexp|array|pg|ts|range|xml|txid|lo|inet|enum|has|get|set)_\\w+ | \\w*to_(?:jsonb?|ts\\w+|xml\\w*) | xml\\w+
             | \\w+range | a?(?:sin|cos|tan|cot|tan2)d | sha\\d+ | to_(?:number|hex|ascii|reg\\w+) | (?:en|de)code | convert\\w*
             | factorial | (?:min_|trim_)?scale | setseed | timeofday | normalize | unistr | parse_ident | quote_nullable
-            | string_to_table | trim_array | bit_count | (?:next|curr|set|last)val | current_time\\w* | localtime\\w* | overlaps""", Pattern.COMMENTS);
+            | string_to_(?:table|array) | trim_array | bit_count | (?:next|curr|set|last)val | current_time\\w* | localtime\\w* | overlaps""", Pattern.COMMENTS);
 
     private BuiltInFunctions() {}
 
@@ -112,7 +112,7 @@ public final class BuiltInFunctions {
                         arguments.stream()
                                 .map(argument -> argument.type().toString())
                                 .collect(joining(", ")));
-        return UNSUPPORTED_NAMES.matcher(name).matches() && !hasFunction(name)
+        return UNSUPPORTED_NAMES.matcher(name).matches()
                 ? Errors.createUnsupportedError(call)
                 : new ArimadbException(ErrorCode.UNDEFINED_FUNCTION, call + " does not exist or is not supported");
     }

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 record Call(String template, List<Expr> arguments, int parameterCount, SqlType type) {
     private static final Pattern ARGUMENT = Pattern.compile("\\{(\\d|\\*)}");
     private static final Pattern AGGREGATE = Pattern.compile("<<(\\w+)\\((.*?)\\)>>");
+    private static final Pattern CHECKED_AGGREGATE = Pattern.compile("(<<[^<]+?>>)!");
     private static final Pattern ELEMENT = Pattern.compile(AGGREGATE + "|" + ARGUMENT);
 
     /**
@@ -26,12 +27,15 @@ record Call(String template, List<Expr> arguments, int parameterCount, SqlType t
 
     static Call resolveCall(String name, List<Expr> arguments) {
         Signature signature = BuiltInFunctions.resolveCall(name, arguments);
-        return Decimals.findExactCall(signature, arguments)
-                .orElseGet(() -> new Call(
-                        signature.template(),
-                        signature.castArguments(arguments),
-                        signature.parameters().size(),
-                        signature.getResultType(arguments)));
+        return Decimals.findExactCall(signature, arguments).orElseGet(() -> {
+            List<Expr> converted = signature.castArguments(arguments);
+            SqlType type = signature.getResultType(arguments);
+            return new Call(
+                    FloatOperators.getTemplate(signature, converted, type),
+                    converted,
+                    signature.parameters().size(),
+                    type);
+        });
     }
 
     static Expr callFunction(String name, Expr... arguments) {
@@ -50,7 +54,12 @@ record Call(String template, List<Expr> arguments, int parameterCount, SqlType t
         if (!clauses.distinct().isEmpty() && type.pgType() == PgType.INTERVAL && aggregateCount > 1) {
             throw Errors.createUnsupportedError("DISTINCT in a sum or average of intervals");
         }
-        return formatTemplate(template, clauses);
+        String finiteTest = arguments.size() == 1 ? "isfinite({0})" : "isfinite({0}) AND isfinite({1})";
+        return formatTemplate(
+                CHECKED_AGGREGATE
+                        .matcher(template)
+                        .replaceAll("java_check_overflow($1, <<bool_and(" + finiteTest + ")>>)"),
+                clauses);
     }
 
     private String formatTemplate(String text, Clauses clauses) {

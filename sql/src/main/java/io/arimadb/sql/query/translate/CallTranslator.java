@@ -240,6 +240,14 @@ final class CallTranslator {
         }
         Call resolved = Call.resolveCall(name, arguments);
         boolean isDistinct = call.isTrue("distinct");
+        if (isDistinct && call.hasClass("WINDOW")) {
+            throw Errors.createUnsupportedError("DISTINCT in a window function");
+        }
+        if ((name.equals("min") || name.equals("max")) && resolved.type().pgType() == PgType.BOOL) {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_FUNCTION,
+                    "function %s(boolean) does not exist; use bool_and or bool_or".formatted(name));
+        }
         List<String> keys = new ArrayList<>();
         for (Node key : sortKeys) {
             Expr value = ExpressionTranslator.translateExpression(key.getNode("expression"), scope);
@@ -262,7 +270,9 @@ final class CallTranslator {
                 .orElse("");
         return resolved.toExpr(new Call.Clauses(
                 isDistinct ? "DISTINCT " : "",
-                keys.isEmpty() ? "" : " ORDER BY " + String.join(", ", keys),
+                keys.isEmpty() || (isDistinct && resolved.type().isNumber())
+                        ? ""
+                        : " ORDER BY " + String.join(", ", keys),
                 filter + (call.hasClass("WINDOW") ? WindowTranslator.translateWindow(call, scope) : "")));
     }
 

@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.builtin.JavaFunctions;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TypeNames;
@@ -42,6 +43,11 @@ final class CastTranslator {
                     : castToDecimal(operand, modifiers.getFirst(), modifiers.size() > 1 ? modifiers.get(1) : 0);
         }
         Expr value = castValue(operand, SqlType.of(type));
+        if (type == PgType.CHAR || type == PgType.NAME) {
+            return Expr.of(
+                    "left(%s, %d)".formatted(value.sql(), type == PgType.CHAR ? 1 : SqlLimits.MAX_IDENTIFIER_BYTES),
+                    value.type());
+        }
         if (modifiers.isEmpty()) {
             return value;
         }
@@ -51,7 +57,7 @@ final class CastTranslator {
             case BPCHAR -> "rpad(%1$s, java_check_size(%2$d)::INTEGER, ' ')";
             case TIMESTAMP -> "make_timestamp(" + rounded + ")";
             case TIMESTAMPTZ -> "make_timestamptz(" + rounded + ")";
-            case TIME -> "(TIME '00:00' + to_microseconds(java_round_micros(epoch_us(%1$s), 0, %2$d)))";
+            case TIME -> "java_create_time(java_round_micros(epoch_us(%1$s), 0, %2$d))";
             default -> throw Errors.createUnsupportedError("a modifier of type " + type.getSqlName());
         };
         return Expr.of(template.formatted(value.sql(), modifiers.getFirst()), value.type());
@@ -143,6 +149,9 @@ final class CastTranslator {
 
     /** DuckDB rounds a float's ties to even and a DECIMAL's away from zero, as PostgreSQL does. */
     private static String getNumberTemplate(SqlType source, SqlType target) {
+        if (target.pgType() == PgType.FLOAT4 && !source.isInteger() && !source.isDecimal()) {
+            return "java_round_to_real(%s)";
+        }
         String operand = source.isFloat() && target.pgType() == PgType.NUMERIC
                 ? "java_round_digits(%s, " + (source.pgType() == PgType.FLOAT4 ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT)
                         + ")"

@@ -54,6 +54,9 @@ final class Comparisons {
 
     /** A row is NULL if all its fields are, and NOT NULL if none is. */
     static Expr testNull(Expr value, String test) {
+        if (value.getPgType() == PgType.RECORD && value.fields().isEmpty()) {
+            throw Errors.createUnsupportedError(test + " of a record that is not a row constructor");
+        }
         return Expr.createPredicate(
                 Expr.joinSql(value.fields().isEmpty() ? List.of(value) : value.fields(), " " + test + " AND ") + " "
                         + test);

@@ -31,7 +31,7 @@ final class Decimals {
                 operands.stream().mapToInt(operand -> operand.type().scale()).sum();
         return Optional.ofNullable(
                 switch (name) {
-                    case "sum" -> new Call(signature.template(), arguments, commonType);
+                    case "sum" -> new Call("<<sum({0})>>", arguments, commonType);
                     case "+", "-", "abs", "@" ->
                         new Call(signature.template(), Coercions.castAll(operands, commonType), commonType);
                     case "%", "mod" -> new Call("{0} % {1}", Coercions.castAll(operands, commonType), commonType);

@@ -73,6 +73,10 @@ final class ExpressionTranslator {
 
     private static Expr translateCast(Node cast, Scope scope) {
         Expr operand = translateExpression(cast.getNode("child"), scope);
+        // The parser expands IS TRUE and IS FALSE to a cast that has no position in the text.
+        if (!cast.hasLocation() && TypeNames.findType(cast.getNode("type_expr")).orElse(null) == PgType.BOOL) {
+            return Coercions.coerceValue(operand, PgType.BOOL, "IS TRUE or IS FALSE");
+        }
         String macroName = "cast_" + TypeNames.getName(cast.getNode("type_expr"));
         return PgCatalog.hasFunction(macroName)
                 ? CallTranslator.callCatalogMacro(macroName, List.of(operand), scope)

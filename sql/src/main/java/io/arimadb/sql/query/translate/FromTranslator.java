@@ -26,13 +26,17 @@ import java.util.stream.IntStream;
  */
 final class FromTranslator {
     private final Scope scope;
-    private int relationCount;
+    private final List<String> relationAliases = new ArrayList<>();
 
     /** A FROM item's SQL and the names that it provides. */
     record Item(String sql, Namespace names) {}
 
     FromTranslator(Scope scope) {
         this.scope = scope;
+    }
+
+    List<String> getRelationAliases() {
+        return relationAliases;
     }
 
     /** {@code lateralNames} are those of the preceding items. */
@@ -59,7 +63,8 @@ final class FromTranslator {
     }
 
     private Item bindRelation(Node table, String sql, Query query) {
-        String alias = "relation_%d_%d".formatted(scope.depth(), relationCount++);
+        String alias = "relation_%d_%d".formatted(scope.depth(), relationAliases.size());
+        relationAliases.add(alias);
         List<Query.Column> renamed = QueryTranslator.renameColumns(query, table.getTexts("column_name_alias"))
                 .columns();
         List<SqlType> types = query.getTypes();

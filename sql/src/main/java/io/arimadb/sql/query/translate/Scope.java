@@ -13,26 +13,36 @@ import org.jspecify.annotations.Nullable;
  * The names visible at one point of a statement.
  *
  * @param parent the scope of the enclosing query
+ * @param frameBounds null outside a SELECT
  * @param depth the number of enclosing queries, which keeps the generated table aliases apart
  */
 record Scope(
-        Environment environment, @Nullable Scope parent, int depth, Map<String, Query> commonTables, Namespace names) {
+        Environment environment,
+        @Nullable Scope parent,
+        int depth,
+        Map<String, Query> commonTables,
+        Namespace names,
+        @Nullable FrameBounds frameBounds) {
     static Scope createRoot(Environment environment) {
-        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY);
+        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null);
     }
 
     Scope createChild() {
-        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY);
+        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY, null);
     }
 
     Scope withNames(Namespace newNames) {
-        return new Scope(environment, parent, depth, commonTables, newNames);
+        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds);
+    }
+
+    Scope withFrameBounds(FrameBounds newBounds) {
+        return new Scope(environment, parent, depth, commonTables, names, newBounds);
     }
 
     Scope withCommonTable(String name, Query query) {
         Map<String, Query> extended = new HashMap<>(commonTables);
         extended.put(name, query);
-        return new Scope(environment, parent, depth, extended, names);
+        return new Scope(environment, parent, depth, extended, names, frameBounds);
     }
 
     /** Resolves {@code column} or {@code table.column} in the innermost query that has it. */

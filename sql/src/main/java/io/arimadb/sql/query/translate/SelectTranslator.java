@@ -20,9 +20,10 @@ final class SelectTranslator {
                 select.getText("aggregate_handling").equals("STANDARD_HANDLING"),
                 "GROUP BY ALL needs a list of expressions");
         Node table = select.getNode("from_table");
-        FromTranslator.Item from =
-                table.hasType("EMPTY") ? null : new FromTranslator(outerScope).translateItem(table, Namespace.EMPTY);
-        Scope scope = from == null ? outerScope : outerScope.withNames(from.names());
+        FromTranslator fromTranslator = new FromTranslator(outerScope);
+        FromTranslator.Item from = table.hasType("EMPTY") ? null : fromTranslator.translateItem(table, Namespace.EMPTY);
+        FrameBounds frameBounds = new FrameBounds(select, outerScope.depth());
+        Scope scope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
         // A parameter takes its type from its first typed use, and a condition is the likeliest place for one.
         String where = translateClause(select, "where_clause", "WHERE", scope);
         List<Query.Column> columns = select.getNodes("select_list").stream()
@@ -31,13 +32,13 @@ final class SelectTranslator {
         String distinct = findModifier(select, "DISTINCT_MODIFIER")
                 .map(modifier -> translateDistinct(modifier, columns, scope))
                 .orElse("");
-        String sql = "SELECT " + distinct + QueryTranslator.formatSelectList(columns)
-                + (from == null ? "" : " FROM " + from.sql())
-                + where
-                + translateGroups(select, columns, scope)
+        String laterClauses = translateGroups(select, columns, scope)
                 + translateClause(select, "having", "HAVING", scope)
                 + translateOrderAndLimit(select, columns, scope, !distinct.equals("DISTINCT "));
-        return new Query(sql, columns);
+        String input = frameBounds.extendInput(
+                (from == null ? "" : " FROM " + from.sql()) + where, fromTranslator.getRelationAliases());
+        return new Query(
+                "SELECT " + distinct + QueryTranslator.formatSelectList(columns) + input + laterClauses, columns);
     }
 
     /** Without {@code allowsExpressions}, each sort key must be one of {@code columns}. */

@@ -5,9 +5,13 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgInterval;
 import io.arimadb.sql.type.PgType;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Translates the OVER clause. */
@@ -29,10 +33,16 @@ final class WindowTranslator {
                 .findFirst()
                 .orElse("ROWS");
         boolean hasRangeOffset = mode.equals("RANGE") && (window.hasValue("start_expr") || window.hasValue("end_expr"));
+        boolean isDateKey = !keys.isEmpty() && keys.getFirst().getPgType() == PgType.DATE;
         if (hasRangeOffset) {
             Errors.checkSyntax(keys.size() == 1, "RANGE with an offset requires exactly one ORDER BY column");
             keys = List.of(widenRangeKey(keys.getFirst()));
         }
+        String ordering = (partitions.isEmpty() ? "" : "PARTITION BY " + Expr.joinSql(partitions, ", "))
+                + (keys.isEmpty()
+                        ? ""
+                        : Streams.zip(keys.stream().map(Expr::sql), orders.stream(), WindowTranslator::formatSortKey)
+                                .collect(joining(", ", " ORDER BY ", "")));
         List<String> bounds = new ArrayList<>();
         for (String side : List.of("start", "end")) {
             String kind = window.getText(side);
@@ -41,8 +51,21 @@ final class WindowTranslator {
                 Expr offset = ExpressionTranslator.translateExpression(window.getNode(side + "_expr"), scope);
                 boolean isSubtracted = kind.contains("PRECEDING")
                         != (hasRangeOffset && orders.getFirst().hasType("DESCENDING"));
+                UnaryOperator<String> makeMonotonic = hasRangeOffset
+                                && !isDateKey
+                                && canMoveBackwards(keys.getFirst(), window.getNode(side + "_expr"))
+                        ? bound -> Optional.ofNullable(scope.frameBounds())
+                                .orElseThrow(() -> Errors.createUnsupportedError("a window function outside a SELECT"))
+                                .addExtreme(
+                                        "%s(%s) OVER (%s)"
+                                                .formatted(
+                                                        orders.getFirst().hasType("DESCENDING") ? "min" : "max",
+                                                        bound,
+                                                        ordering),
+                                        window)
+                        : bound -> bound;
                 bounds.add((hasRangeOffset
-                                ? translateRangeOffset(keys.getFirst(), offset, isSubtracted)
+                                ? translateRangeOffset(keys.getFirst(), offset, isSubtracted, makeMonotonic)
                                 : ExpressionTranslator.castToRowCount(offset, mode))
                         + direction);
             } else {
@@ -50,16 +73,9 @@ final class WindowTranslator {
             }
         }
         String exclusion = window.getText("exclude_clause").replace('_', ' ');
-        return " OVER (%s %s %s BETWEEN %s AND %s%s)"
+        return " OVER (%s %s BETWEEN %s AND %s%s)"
                 .formatted(
-                        partitions.isEmpty() ? "" : "PARTITION BY " + Expr.joinSql(partitions, ", "),
-                        keys.isEmpty()
-                                ? ""
-                                : Streams.zip(
-                                                keys.stream().map(Expr::sql),
-                                                orders.stream(),
-                                                WindowTranslator::formatSortKey)
-                                        .collect(joining(", ", "ORDER BY ", "")),
+                        ordering,
                         mode,
                         bounds.getFirst(),
                         bounds.getLast(),
@@ -90,7 +106,21 @@ final class WindowTranslator {
                         }));
     }
 
-    private static String translateRangeOffset(Expr key, Expr offset, boolean isSubtracted) {
+    /** Returns whether a later {@code key} can have an earlier bound. An offset that is not a literal may have any unit. */
+    private static boolean canMoveBackwards(Expr key, Node offset) {
+        if (key.getPgType() != PgType.TIMESTAMP && key.getPgType() != PgType.TIMESTAMPTZ) {
+            return false;
+        }
+        return (offset.hasClass("CAST") ? offset.getNode("child") : offset)
+                .findLiteral("STRING")
+                .map(text -> (PgInterval) PgType.INTERVAL.parseText(text, ZoneOffset.UTC))
+                .map(interval ->
+                        interval.months() != 0 || (interval.days() != 0 && key.getPgType() == PgType.TIMESTAMPTZ))
+                .orElse(true);
+    }
+
+    private static String translateRangeOffset(
+            Expr key, Expr offset, boolean isSubtracted, UnaryOperator<String> makeMonotonic) {
         Expr converted =
                 Coercions.coerceValue(offset, key.type().isNumber() ? key.getPgType() : PgType.INTERVAL, "RANGE");
         if (key.type().isNumber() || key.getPgType() == PgType.INTERVAL) {
@@ -99,6 +129,6 @@ final class WindowTranslator {
         // A day or month has a different length from each row, so DuckDB receives the elapsed time for each.
         Expr bound = Call.callFunction(isSubtracted ? "-" : "+", key, converted);
         return "to_microseconds(%d * (epoch_us(%s) - epoch_us(%s)))"
-                .formatted(isSubtracted ? -1 : 1, bound.sql(), key.sql());
+                .formatted(isSubtracted ? -1 : 1, makeMonotonic.apply(bound.sql()), key.sql());
     }
 }
