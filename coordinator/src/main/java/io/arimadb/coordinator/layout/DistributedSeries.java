@@ -7,8 +7,10 @@ import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassSize;
 import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.coordinator.pass.SegmentedPass;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.SeriesPlan;
+import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.StatisticKey;
@@ -99,10 +101,13 @@ final class DistributedSeries implements TableSeries {
     public TaskResult runTask(ChunkTask task, List<double[]> chunkInputs) {
         PassSize size = PassSize.estimate(
                 task, chunkInputs, getChunkCount(), shared.workerCount, shared.memory.getMaxStepBytes());
+        PassTask passTask = new PassTask(task, chunkInputs, size.windowLength());
         return callWithMemory(
                 "a pass",
                 size.byteCount(),
-                () -> shared.batcher.runTask(new PassTask(task, chunkInputs, size.windowLength()), reportListener));
+                () -> ChunkOperations.isSummary(task)
+                        ? runSummaryTask(passTask)
+                        : shared.batcher.runTask(passTask, reportListener));
     }
 
     @Override
@@ -155,6 +160,12 @@ final class DistributedSeries implements TableSeries {
     @Override
     public TableSeries markGaps(int period) {
         return createView(GapFill.createMarking(period));
+    }
+
+    private TaskResult runSummaryTask(PassTask task) {
+        PassRunner.PassResult result = SegmentedPass.runTask(shared.runner, task, shared.memory.getSharedCache());
+        reportListener.accept(result.report());
+        return result.results().getFirst();
     }
 
     private static Optional<TableSeries> findOpened(@Nullable CanonicalLayout layout) {

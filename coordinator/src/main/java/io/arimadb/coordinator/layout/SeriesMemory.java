@@ -87,6 +87,10 @@ final class SeriesMemory implements AutoCloseable {
         });
     }
 
+    BudgetedCache getSharedCache() {
+        return cache;
+    }
+
     /** Returns the size of a step that has room even while its owner's share of held memory is full. */
     long getMaxStepBytes() {
         return budget.getMaxShareBytes() / 4;

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.pass;
 
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkReference;
+import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.MergeNode;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +54,16 @@ public final class ChunkSequence {
     int findChunkIndex(long rowIndex) {
         int index = Arrays.binarySearch(firstRowIndexes, rowIndex);
         return index >= 0 ? index : -index - 2;
+    }
+
+    /** Returns the node of the chunks from {@code firstIndex} up to {@code endIndex}, whose results are known. */
+    MergeNode createNode(int firstIndex, int endIndex, List<TaskResult> results) {
+        return new MergeNode(
+                firstIndex,
+                endIndex - firstIndex,
+                digestPrefixSums[endIndex] - digestPrefixSums[firstIndex],
+                firstRowIndexes[endIndex] - firstRowIndexes[firstIndex],
+                results);
     }
 
     /** Returns whether {@code node} was computed from exactly this series' chunks in its range. */

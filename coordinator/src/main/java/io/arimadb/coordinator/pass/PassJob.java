@@ -21,7 +21,7 @@ final class PassJob implements ChunkJob {
     private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
     private final Handoffs handoffs;
     private final int windowLength;
-    private final MergeTree tree = new MergeTree();
+    private final MergeTree tree;
     /** All chunks below this index are done. */
     private int doneCount;
 
@@ -30,11 +30,13 @@ final class PassJob implements ChunkJob {
             ChunkSequence sequence,
             Handoffs handoffs,
             int windowLength,
+            MergeTree tree,
             Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.handoffs = handoffs;
         this.windowLength = windowLength;
+        this.tree = tree;
         this.requestFactory = requestFactory;
     }
 
@@ -45,7 +47,10 @@ final class PassJob implements ChunkJob {
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
-        return Futures.transform(requestFactory.apply(indexes), request -> request.setPassId(passId), directExecutor());
+        return Futures.transform(
+                requestFactory.apply(indexes),
+                request -> request.setPassId(passId).addAllSegmentBoundaries(tree.getSegmentBoundaries()),
+                directExecutor());
     }
 
     /** The windows run one after another. */

@@ -15,6 +15,7 @@ import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
@@ -44,6 +45,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
 
     /** Runs all {@code tasks} in one scan of every chunk. Canceling the future cancels the pass. */
     public ListenableFuture<PassResult> startPass(List<PassTask> tasks) {
+        return startPass(tasks, new MergeTree());
+    }
+
+    /** Runs {@code tasks} on the chunks that {@code tree} lacks, and adds their results to it. */
+    ListenableFuture<PassResult> startPass(List<PassTask> tasks, MergeTree tree) {
         Clock clock = dispatcher.getScheduler().getClock();
         long startNanos = clock.getNanos();
         PassId passId = PassId.newBuilder()
@@ -53,7 +59,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         Handoffs handoffs = new Handoffs(tasks);
         int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
         PassJob job = new PassJob(
-                passId, sequence, handoffs, windowLength, indexes -> createRequest(tasks, handoffs, indexes));
+                passId, sequence, handoffs, windowLength, tree, indexes -> createRequest(tasks, handoffs, indexes));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {

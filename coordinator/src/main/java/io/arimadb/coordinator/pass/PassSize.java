@@ -4,6 +4,7 @@ import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskSize;
+import io.arimadb.model.summary.SummaryTask;
 import java.math.RoundingMode;
 import java.util.List;
 
@@ -25,9 +26,8 @@ public record PassSize(long byteCount, int windowLength) {
                 .sum();
         // A worker's consecutive chunks need one history, and give about one node for each level of the merge tree.
         int runLength = Math.max(1, Math.ceilDiv(chunkCount, workerCount));
-        long runBytes = COPY_COUNT
-                * (size.sumBytes() * (IntMath.log2(runLength, RoundingMode.CEILING) + 1)
-                        + (long) task.historyLength() * Double.BYTES);
+        int nodeCount = SummaryTask.isFixedPoint(task) ? 1 : IntMath.log2(runLength, RoundingMode.CEILING) + 1;
+        long runBytes = COPY_COUNT * (size.sumBytes() * nodeCount + (long) task.historyLength() * Double.BYTES);
         int windowLength = Math.max(1, chunkCount);
         while (windowLength > runLength && Math.ceilDiv(windowLength, runLength) * runBytes > targetBytes) {
             windowLength = Math.ceilDiv(windowLength, 2);

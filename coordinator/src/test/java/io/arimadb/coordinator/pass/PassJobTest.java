@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Futures;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.PassId;
@@ -34,6 +35,7 @@ class PassJobTest {
                 sequence,
                 new Handoffs(List.of()),
                 1,
+                new MergeTree(),
                 _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
                 0,
@@ -59,6 +61,7 @@ class PassJobTest {
                 sequence,
                 new Handoffs(List.of()),
                 2,
+                new MergeTree(),
                 _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
 
         job.acceptResponse(createResponse(1));

@@ -13,7 +13,7 @@ class PassSizeTest {
     @CsvSource({"1024, 2862", "16384, 2862", "262144, 358"})
     void onlyLongSumsAreSplitIntoWindows(int lagCount, int expectedWindowLength) {
         long targetBytes = 400 << 20;
-        ChunkTask task = new ChunkTask(ChunkOperations.SUMMARIZE, lagCount - 1, new double[] {0, lagCount});
+        ChunkTask task = new ChunkTask(ChunkOperations.SUMMARIZE, lagCount - 1, new double[] {0, lagCount, Double.NaN});
 
         PassSize size = PassSize.estimate(task, List.of(), 2862, 100, targetBytes);
 

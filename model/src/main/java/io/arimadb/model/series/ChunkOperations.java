@@ -37,7 +37,7 @@ public final class ChunkOperations {
     /** Sums the lagged products of a chunk whose missing readings are NaN. */
     public static final int GAP_PRODUCTS = 31;
 
-    /** Outputs the response of filters with real roots near 1. */
+    /** Concatenates the responses of filters with real roots near 1. */
     public static final int FILTER_ENERGIES = 20;
 
     /** Evaluations share a read of the chunk while their working memory stays within this size. */
@@ -58,6 +58,11 @@ public final class ChunkOperations {
         return results;
     }
 
+    /** Returns whether {@code task} is repeated on every version of a series, and ignores a chunk's position in it. */
+    public static boolean isSummary(ChunkTask task) {
+        return task.operation() == SUMMARIZE || task.operation() == FILTER_ENERGIES;
+    }
+
     /** Returns the size of {@code task} on {@code chunkCount} chunks of at most {@code rowCount} rows. */
     public static TaskSize estimateSize(ChunkTask task, int chunkCount, int rowCount) {
         long historyLength = task.historyLength();
@@ -70,7 +75,7 @@ public final class ChunkOperations {
             // The history has a value for each lag but one.
             case SUMMARIZE -> TaskSize.ofDoubles(historyLength + 2, 0, 20 * historyLength);
             case GAP_PRODUCTS -> TaskSize.ofDoubles(3 * historyLength, 0, 6L * rowCount + 20 * historyLength);
-            case FILTER_ENERGIES -> TaskSize.ofDoubles(0, 3L * FilterEnergies.NODE_COUNT * chunkCount, rowCount);
+            case FILTER_ENERGIES -> TaskSize.ofDoubles(FilterEnergies.RANGE_LENGTH, 0, rowCount);
             case RESIDUAL_RANGE, RESIDUAL_SUMMARY -> ResidualTasks.estimateSize(task, chunkCount, rowCount);
             default -> throw new IllegalArgumentException("unknown chunk operation " + task.operation());
         };

@@ -18,14 +18,14 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
     /** Terms are dropped once the mode has decayed by {@code exp} of this. */
     private static final double NEGLIGIBLE_DECAY = 44;
 
-    private static final int WINDOW_NODE_COUNT = 32;
+    private static final int WINDOW_SIZE = 32;
     private static final double[] WINDOW_WEIGHTS = createWindowWeights();
 
     /** The range of {@code |1 - r|} in which a whole interpolation window lies on the nodes. */
-    static final double MAX_ENERGY_DISTANCE = FilterEnergies.getDistance(WINDOW_NODE_COUNT / 2);
+    static final double MAX_ENERGY_DISTANCE = FilterEnergies.getDistance(WINDOW_SIZE / 2);
 
     static final double MIN_ENERGY_DISTANCE =
-            FilterEnergies.getDistance(FilterEnergies.NODE_COUNT - 1 - WINDOW_NODE_COUNT / 2);
+            FilterEnergies.getDistance(FilterEnergies.ROOT_COUNT - 1 - WINDOW_SIZE / 2);
 
     /** Returns how many of the summary's lags {@link #fromLags} reads. */
     static int getTermCount(SeriesSummary summary, Mode mode) {
@@ -56,10 +56,10 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
     static PowerSums fromEnergies(SeriesSummary summary, FilterEnergies energies, Mode mode, int skipCount) {
         Jet root = createRootVariable(mode);
         Jet position = computeNodePosition(mode, root);
-        int firstNode = (int) position.getReal() + 1 - WINDOW_NODE_COUNT / 2;
-        Jet[] offsets = new Jet[WINDOW_NODE_COUNT];
-        Jet[] earlierProducts = new Jet[WINDOW_NODE_COUNT];
-        for (int i = 0; i < WINDOW_NODE_COUNT; i++) {
+        int firstNode = (int) position.getReal() + 1 - WINDOW_SIZE / 2;
+        Jet[] offsets = new Jet[WINDOW_SIZE];
+        Jet[] earlierProducts = new Jet[WINDOW_SIZE];
+        for (int i = 0; i < WINDOW_SIZE; i++) {
             offsets[i] = position.multiply(1).accumulate(-(firstNode + i));
             earlierProducts[i] = i == 0 ? Jet.ofConstant(1) : earlierProducts[i - 1].multiply(offsets[i - 1]);
         }
@@ -67,7 +67,7 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
         Jet head = Jet.ofZero();
         Jet tail = Jet.ofZero();
         Jet laterProduct = Jet.ofConstant(1);
-        for (int i = WINDOW_NODE_COUNT - 1; i >= 0; i--) {
+        for (int i = WINDOW_SIZE - 1; i >= 0; i--) {
             Jet basis = earlierProducts[i].multiply(laterProduct);
             halfEnergy.accumulate(WINDOW_WEIGHTS[i] * energies.halfEnergies()[firstNode + i], basis);
             head.accumulate(WINDOW_WEIGHTS[i] * energies.heads()[firstNode + i], basis);
@@ -152,10 +152,10 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
 
     /** Returns the denominators of Lagrange's basis polynomials on consecutive integers, inverted. */
     private static double[] createWindowWeights() {
-        double[] weights = new double[WINDOW_NODE_COUNT];
-        for (int i = 0; i < WINDOW_NODE_COUNT; i++) {
+        double[] weights = new double[WINDOW_SIZE];
+        for (int i = 0; i < WINDOW_SIZE; i++) {
             DD product = DD.ONE;
-            for (int j = 0; j < WINDOW_NODE_COUNT; j++) {
+            for (int j = 0; j < WINDOW_SIZE; j++) {
                 product = j == i ? product : product.multiply(i - j);
             }
             weights[i] = product.reciprocal().doubleValue();

@@ -2,7 +2,7 @@ package io.arimadb.model.summary;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
-import static io.arimadb.model.summary.FilterEnergies.NODE_COUNT;
+import static io.arimadb.model.summary.FilterEnergies.ROOT_COUNT;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -49,7 +49,7 @@ final class EnergyKernel {
     private FilterEnergies processChunk(CenteredChunk chunk) {
         FilterEnergies[] lanes = new FilterEnergies[LANE_COUNT];
         Arrays.setAll(lanes, _ -> FilterEnergies.createEmpty());
-        double[][] lanePowers = new double[LANE_COUNT][NODE_COUNT];
+        double[][] lanePowers = new double[LANE_COUNT][ROOT_COUNT];
         Arrays.stream(lanePowers).forEach(powers -> Arrays.fill(powers, 1));
         for (int step = 0; step < chunk.getLaneLength(); step += SEGMENT_LENGTH) {
             int length = Math.min(SEGMENT_LENGTH, chunk.getLaneLength() - step);
@@ -128,7 +128,7 @@ final class EnergyKernel {
         expandToNodes(energies, lane, halfEnergies);
         expandToNodes(heads, lane, segmentEnergies.heads());
         expandToNodes(tails, lane, nodeTails);
-        for (int node = 0; node < NODE_COUNT; node++) {
+        for (int node = 0; node < ROOT_COUNT; node++) {
             double distance = FilterEnergies.getDistance(node);
             double nextOutput = nodeTails[node] - distance * nodeTails[node];
             halfEnergies[node] = (distance * (2 - distance) * halfEnergies[node] + nextOutput * nextOutput) / 2;
@@ -144,7 +144,7 @@ final class EnergyKernel {
             double difference = filterSums[(DIRECT_COUNT + i) * LANE_COUNT + lane] - reference;
             LagSequences.addShifted(WEIGHTS[i], 0, difference, nodeSums);
         }
-        for (int node = 0; node < NODE_COUNT; node++) {
+        for (int node = 0; node < ROOT_COUNT; node++) {
             nodeSums[node] = node < DIRECT_COUNT ? filterSums[node * LANE_COUNT + lane] : nodeSums[node] + reference;
         }
     }
@@ -158,8 +158,8 @@ final class EnergyKernel {
     }
 
     private static double[] computeWeights(int filter) {
-        double[] weights = new double[NODE_COUNT];
-        for (int node = DIRECT_COUNT; node < NODE_COUNT; node++) {
+        double[] weights = new double[ROOT_COUNT];
+        for (int node = DIRECT_COUNT; node < ROOT_COUNT; node++) {
             weights[node] = 1;
             for (int other = DIRECT_COUNT; other < FILTER_COUNT; other++) {
                 if (other != filter) {

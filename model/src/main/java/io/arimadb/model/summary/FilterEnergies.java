@@ -15,18 +15,22 @@ import java.util.stream.IntStream;
  * @param tails the same, with {@code t} counted backwards from the last row
  */
 public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tails) {
-    public static final int NODE_COUNT = 216;
+    public static final int ROOT_COUNT = 216;
+
+    /** The length of the result of {@link #encodeRange}. */
+    public static final int RANGE_LENGTH = 4 * ROOT_COUNT;
+
     public static final double FIRST_LOGARITHM = -1.75;
     public static final double LOGARITHM_STEP = 0.125;
 
-    private static final double[] DISTANCES = IntStream.range(0, NODE_COUNT)
+    private static final double[] DISTANCES = IntStream.range(0, ROOT_COUNT)
             .mapToDouble(node -> 2 / (1 + StrictMath.exp(LOGARITHM_STEP * node - FIRST_LOGARITHM)))
             .toArray();
 
     private record CacheKey(Differencing differencing) implements StatisticKey {
         @Override
         public long estimateBytes() {
-            return 3L * NODE_COUNT * Double.BYTES;
+            return 3L * ROOT_COUNT * Double.BYTES;
         }
     }
 
@@ -39,14 +43,14 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
     }
 
     static FilterEnergies createEmpty() {
-        return new FilterEnergies(new double[NODE_COUNT], new double[NODE_COUNT], new double[NODE_COUNT]);
+        return new FilterEnergies(new double[ROOT_COUNT], new double[ROOT_COUNT], new double[ROOT_COUNT]);
     }
 
     static FilterEnergies fromArray(double[] array) {
         return new FilterEnergies(
-                Arrays.copyOfRange(array, 0, NODE_COUNT),
-                Arrays.copyOfRange(array, NODE_COUNT, 2 * NODE_COUNT),
-                Arrays.copyOfRange(array, 2 * NODE_COUNT, 3 * NODE_COUNT));
+                Arrays.copyOfRange(array, 0, ROOT_COUNT),
+                Arrays.copyOfRange(array, ROOT_COUNT, 2 * ROOT_COUNT),
+                Arrays.copyOfRange(array, 2 * ROOT_COUNT, 3 * ROOT_COUNT));
     }
 
     /** Returns {@code 1 - r}, which falls with {@code node}. */
@@ -61,8 +65,17 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
                 .toArray();
     }
 
-    double[] toArray() {
-        return Doubles.concat(halfEnergies, heads, tails);
+    /** Returns these energies and {@code powers}, the {@link #computePowers} of their row count, as one array. */
+    double[] encodeRange(double[] powers) {
+        return Doubles.concat(halfEnergies, heads, tails, powers);
+    }
+
+    /** Returns the {@link #encodeRange} of two adjacent ranges from that of each. */
+    public static double[] concatenateRanges(double[] earlier, double[] later) {
+        FilterEnergies total = fromArray(earlier);
+        double[] powers = Arrays.copyOfRange(earlier, 3 * ROOT_COUNT, RANGE_LENGTH);
+        total.append(fromArray(later), powers, Arrays.copyOfRange(later, 3 * ROOT_COUNT, RANGE_LENGTH));
+        return total.encodeRange(powers);
     }
 
     /**
@@ -72,7 +85,7 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
      * @param nextPowers the same for {@code next}
      */
     void append(FilterEnergies next, double[] powers, double[] nextPowers) {
-        for (int node = 0; node < NODE_COUNT; node++) {
+        for (int node = 0; node < ROOT_COUNT; node++) {
             double crossTerm = tails[node] * next.heads[node];
             halfEnergies[node] += next.halfEnergies[node] + (crossTerm - DISTANCES[node] * crossTerm);
             heads[node] += powers[node] * next.heads[node];

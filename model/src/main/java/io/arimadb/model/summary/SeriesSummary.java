@@ -86,9 +86,10 @@ public final class SeriesSummary {
 
     /** Returns the summary that all fits of {@code series} share. Chunks cache their parts of it across versions. */
     public static SeriesSummary of(ChunkedSeries series, Differencing differencing, int lagCount) {
-        DoubleFunction<double[]> sumProducts =
-                center -> series.runTask(SummaryTask.create(differencing, lagCount, center), List.of())
-                        .sums();
+        DoubleFunction<double[]> sumProducts = center -> lagCount <= LEVELS.getFirst()
+                ? SummaryTask.sumProducts(series, differencing, lagCount, center)
+                : SummaryTask.sumLongProducts(
+                        series, differencing, lagCount, of(series, differencing, LEVELS.getFirst()));
         boolean whole = isHeldWhole(series.getRowCount() - differencing.getLag(), lagCount);
         return series.memoize(
                 new CacheKey(differencing, whole, whole ? series.getRowCount() : lagCount),

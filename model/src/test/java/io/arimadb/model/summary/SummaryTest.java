@@ -36,7 +36,7 @@ class SummaryTest {
             @ForAll @IntRange(min = 10, max = 60_000) int rowCount,
             @ForAll @IntRange(min = 1, max = 9) int chunkCount,
             @ForAll @IntRange(max = 3) int d,
-            @ForAll @IntRange(max = FilterEnergies.NODE_COUNT - 1) int node) {
+            @ForAll @IntRange(max = FilterEnergies.ROOT_COUNT - 1) int node) {
         double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
         Differencing differencing = new Differencing(Collections.nCopies(d, 1));
 

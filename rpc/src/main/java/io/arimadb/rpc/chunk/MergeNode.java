@@ -2,6 +2,7 @@ package io.arimadb.rpc.chunk;
 
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.MergeNodeMessage;
@@ -29,7 +30,8 @@ public record MergeNode(
         List<TaskResult> results = message.getResultsList().stream()
                 .map(result -> new TaskResult(
                         ChunkMessages.decodeDoubles(result.getSums()),
-                        ChunkMessages.decodeArrays(result.getChunkOutputsList(), message.getChunkCount())))
+                        ChunkMessages.decodeArrays(result.getChunkOutputsList(), message.getChunkCount()),
+                        Reduction.fromCode(result.getReduction())))
                 .toList();
         return new MergeNode(
                 message.getFirstChunkIndex(),
@@ -47,6 +49,7 @@ public record MergeNode(
                 .setRowCount(rowCount);
         for (TaskResult result : results) {
             message.addResults(TaskResultMessage.newBuilder()
+                    .setReduction(result.reduction().getCode())
                     .setSums(ChunkMessages.encodeDoubles(result.sums()))
                     .addAllChunkOutputs(ChunkMessages.encodeArrays(result.chunkOutputs())));
         }
@@ -60,6 +63,12 @@ public record MergeNode(
     /** Returns the index after the last chunk. */
     public int getEndChunkIndex() {
         return firstChunkIndex + chunkCount;
+    }
+
+    /** Returns whether the merged bits are independent of the shape of the tree. */
+    boolean isAssociative() {
+        return !results.isEmpty()
+                && results.stream().allMatch(result -> result.reduction() == Reduction.FIXED_POINT_SUM);
     }
 
     MergeNode merge(MergeNode next) {

@@ -3,9 +3,12 @@ package io.arimadb.rpc.chunk;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -13,29 +16,55 @@ import java.util.TreeMap;
  *
  * <p>A node covers an aligned power-of-two range of chunk indexes, so two nodes are nested or disjoint, and a node has
  * the same bits whichever process merged it. Nodes may arrive in any order and any number of times. Not thread-safe.
+ *
+ * <p>An {@linkplain MergeNode#isAssociative associative} node covers any range, so a worker sends one for its consecutive
+ * chunks.
  */
 public final class MergeTree {
     private final NavigableMap<Integer, MergeNode> nodesByFirstIndex = new TreeMap<>();
+    private final Set<Integer> segmentBoundaries;
 
-    /** Adds a node unless its chunks are covered already. It replaces the nodes that it encloses. */
+    public MergeTree() {
+        this(List.of());
+    }
+
+    /** Keeps the nodes on the two sides of each chunk index in {@code segmentBoundaries} apart. */
+    public MergeTree(List<Integer> segmentBoundaries) {
+        this.segmentBoundaries = ImmutableSet.copyOf(segmentBoundaries);
+    }
+
+    /**
+     * Adds a node, which replaces those that it encloses. It is ignored if another node covers it or crosses one of its
+     * ends; the chunks that then remain uncovered must be computed again.
+     */
     public void addNode(MergeNode node) {
         int firstIndex = node.firstChunkIndex();
         int chunkCount = node.chunkCount();
+        int endIndex = node.getEndChunkIndex();
         checkArgument(
-                Integer.bitCount(chunkCount) == 1 && firstIndex % chunkCount == 0,
+                node.isAssociative() || isSubtree(firstIndex, chunkCount),
                 "%s chunks from index %s are not a subtree",
                 chunkCount,
                 firstIndex);
-        if (containsChunks(firstIndex, chunkCount)) {
+        if (containsChunks(firstIndex, chunkCount)
+                || getCoveredEndIndex(firstIndex - 1) > firstIndex
+                || getCoveredEndIndex(endIndex - 1) > endIndex) {
             return;
         }
-        nodesByFirstIndex.subMap(firstIndex, node.getEndChunkIndex()).clear();
-        MergeNode sibling = nodesByFirstIndex.get(firstIndex ^ chunkCount);
-        if (sibling != null && sibling.chunkCount() == chunkCount) {
-            addNode(sibling.firstChunkIndex() < firstIndex ? sibling.merge(node) : node.merge(sibling));
+        nodesByFirstIndex.subMap(firstIndex, endIndex).clear();
+        Map.Entry<Integer, MergeNode> previous = nodesByFirstIndex.lowerEntry(firstIndex);
+        MergeNode next = nodesByFirstIndex.get(endIndex);
+        if (previous != null && canMerge(previous.getValue(), node)) {
+            addNode(previous.getValue().merge(node));
+        } else if (next != null && canMerge(node, next)) {
+            addNode(node.merge(next));
         } else {
             nodesByFirstIndex.put(firstIndex, node);
         }
+    }
+
+    public Set<Integer> getSegmentBoundaries() {
+        return segmentBoundaries;
     }
 
     /** Returns whether one node covers all these chunks. */
@@ -43,13 +72,18 @@ public final class MergeTree {
         return getCoveredEndIndex(firstIndex) >= firstIndex + chunkCount;
     }
 
-    /** Returns the largest complete subtrees, in order. */
+    /** Returns the nodes that cannot merge further, in order. */
     public Collection<MergeNode> getNodes() {
         return nodesByFirstIndex.values();
     }
 
     /** Returns the result of chunks 0 to {@code chunkCount - 1}, which must be exactly the chunks that were added. */
     public MergeNode getRoot(int chunkCount) {
+        if (!segmentBoundaries.isEmpty()) {
+            MergeTree unsegmented = new MergeTree();
+            getNodes().forEach(unsegmented::addNode);
+            return unsegmented.getRoot(chunkCount);
+        }
         MergeNode root = nodesByFirstIndex.descendingMap().values().stream()
                 .reduce((later, earlier) -> earlier.merge(later))
                 .orElseThrow();
@@ -59,6 +93,18 @@ public final class MergeTree {
                 root.chunkCount(),
                 chunkCount);
         return root;
+    }
+
+    private boolean canMerge(MergeNode earlier, MergeNode later) {
+        return earlier.getEndChunkIndex() == later.firstChunkIndex()
+                && !segmentBoundaries.contains(later.firstChunkIndex())
+                && (earlier.isAssociative()
+                        || (earlier.chunkCount() == later.chunkCount()
+                                && isSubtree(earlier.firstChunkIndex(), 2 * earlier.chunkCount())));
+    }
+
+    private static boolean isSubtree(int firstIndex, int chunkCount) {
+        return Integer.bitCount(chunkCount) == 1 && firstIndex % chunkCount == 0;
     }
 
     private int getCoveredEndIndex(int chunkIndex) {

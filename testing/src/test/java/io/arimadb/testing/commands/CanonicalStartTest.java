@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class CanonicalStartTest {
     private static final String FIT = "fit --table canonical_start --value-column value --json --time-from 5"
-            + " --on-gap interpolate --orders (2,1,2);(1,1,1)";
+            + " --on-gap interpolate --orders (2,1,2);(1,1,1);(1,1,0)(0,0,1)[48]";
 
     /** These orders take no step on the rows, so their coefficients are their start. */
     @Test
@@ -26,11 +26,16 @@ class CanonicalStartTest {
             statement.execute("DELETE FROM canonical_start WHERE ts BETWEEN 1048570 AND 1048577");
             statement.execute(
                     "INSERT INTO canonical_start SELECT ts, NULL FROM generate_series(1500000, 1500009) g(ts)");
+            fitCoefficients("");
+            // The summaries of the unchanged tiles are cached by now. The second tile's products include the replaced
+            // row.
+            statement.execute("DELETE FROM canonical_start WHERE ts = 1048560");
+            statement.execute("INSERT INTO canonical_start VALUES (1048560, 0)");
         }
 
         List<String> sequential = fitCoefficients(" --sequential");
 
-        assertThat(sequential).hasSize(2);
+        assertThat(sequential).hasSize(3);
         assertThat(fitCoefficients("")).isEqualTo(sequential);
         assertThat(fitCoefficients(" --chunk-rows 100000")).isEqualTo(sequential);
     }

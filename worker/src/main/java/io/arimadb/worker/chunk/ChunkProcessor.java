@@ -70,7 +70,7 @@ final class ChunkProcessor {
             reservation.resize(size.byteCount(), QUEUE_TIMEOUT);
             concurrency = size.concurrency();
         }
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(request.getSegmentBoundariesList());
         ChunkItem firstItem = request.getItems(0);
         if (!firstItem.hasPass()) {
             processChains(

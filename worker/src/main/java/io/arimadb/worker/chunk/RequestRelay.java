@@ -9,6 +9,7 @@ import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.RelayRequest;
 import io.arimadb.rpc.proto.RelayResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -27,15 +28,18 @@ final class RequestRelay {
                         partial.toBuilder().addAllTasks(relayed.getTasksList()).build();
                 calls.start(() -> Map.entry(workerId, peers.call(workerId, stub -> stub.processChunks(request))));
             });
+            // All requests belong to one pass.
+            List<Integer> boundaries =
+                    relayed.getRequestsMap().values().iterator().next().getSegmentBoundariesList();
             while (calls.getPendingCount() > 0) {
-                output.accept(collectBatch(calls));
+                output.accept(collectBatch(calls, new MergeTree(boundaries)));
             }
         }
     }
 
-    private static RelayResponse collectBatch(TaskGroup<Map.Entry<Integer, ProcessChunksResponse>> calls) {
+    private static RelayResponse collectBatch(
+            TaskGroup<Map.Entry<Integer, ProcessChunksResponse>> calls, MergeTree tree) {
         RelayResponse.Builder batch = RelayResponse.newBuilder();
-        MergeTree tree = new MergeTree();
         Future<Map.Entry<Integer, ProcessChunksResponse>> call = calls.takeFinished();
         while (call != null) {
             if (call.state() == Future.State.SUCCESS) {

@@ -6,6 +6,7 @@ import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.util.List;
 
 /** Merges the results of one request as they arrive, and tracks the size of their response. Thread-safe. */
 final class ResponseCollector {
@@ -13,9 +14,13 @@ final class ResponseCollector {
     private static final int ARRAY_HEADER_BYTES = 5;
 
     private final ProcessChunksResponse.Builder response = ProcessChunksResponse.newBuilder();
-    private final MergeTree tree = new MergeTree();
+    private final MergeTree tree;
     private long outputByteCount;
     private long sumBytesPerNode;
+
+    ResponseCollector(List<Integer> segmentBoundaries) {
+        tree = new MergeTree(segmentBoundaries);
+    }
 
     synchronized void addResult(ChunkItemResult result) {
         response.addResults(result);

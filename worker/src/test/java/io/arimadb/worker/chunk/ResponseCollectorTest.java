@@ -13,7 +13,7 @@ class ResponseCollectorTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({"long states, 1, 4, 4000", "long sums of chunks that do not merge, 2, 4000, 0"})
     void isFullAtTheTargetSize(String name, int indexStep, int sumCount, int outputCount) {
-        ResponseCollector collector = new ResponseCollector();
+        ResponseCollector collector = new ResponseCollector(List.of());
         TaskResult result = new TaskResult(new double[sumCount], List.of(new double[outputCount]));
         for (int count = 0; count < 5000 && !collector.isFull(); count++) {
             collector.addNode(new MergeNode(count * indexStep, 1, 0, 1, List.of(result)));
