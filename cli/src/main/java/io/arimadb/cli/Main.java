@@ -2,6 +2,8 @@ package io.arimadb.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.cli.backup.BackupCommand;
+import io.arimadb.cli.backup.RestoreCommand;
 import io.arimadb.cli.cluster.ClusterCommand;
 import io.arimadb.cli.fit.DemoCommand;
 import io.arimadb.cli.fit.FitCommand;
@@ -39,6 +41,8 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             FitCommand.class,
             ForecastCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             CoordinatorCommand.class,
             WorkerCommand.class,
             RecoverCommand.class,

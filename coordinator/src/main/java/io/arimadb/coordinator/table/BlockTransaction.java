@@ -7,12 +7,16 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Grant;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
+import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
@@ -22,9 +26,12 @@ import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.block.BlockEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -57,40 +64,40 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void createTable(String tableName, TableSchema schema) {
-        statements.add(TableStatements.createTable(tableName, schema));
-        try {
-            previewStatements();
-        } catch (RuntimeException e) {
-            statements.removeLast();
-            throw e;
-        }
+        addCheckedStatement(TableStatements.createTable(tableName, schema));
     }
 
     @Override
     public synchronized void dropTable(String tableName) {
-        statements.add(TableStatements.dropTable(getPendingRows(tableName).flush()));
+        statements.add(TableStatements.dropTable(getOwnedRows(tableName).flush()));
         pendingByTable.remove(tableName);
     }
 
     @Override
     public synchronized void truncateTable(String tableName) {
-        statements.add(TableStatements.truncateTable(getPendingRows(tableName).flush()));
+        statements.add(TableStatements.truncateTable(
+                getPendingRows(tableName, Privilege.TRUNCATE).flush()));
     }
 
     @Override
-    public synchronized TableSchema getWritableSchema(String tableName) {
-        return getPendingRows(tableName).table.schema();
+    public synchronized void changeGrants(String tableName, Collection<Grant> grants, boolean isGranted) {
+        addCheckedStatement(TableStatements.changeGrants(previewStatements().getTable(tableName), grants, isGranted));
+    }
+
+    @Override
+    public synchronized TableSchema getWritableSchema(String tableName, Privilege privilege) {
+        return getPendingRows(tableName, privilege).table.schema();
     }
 
     @Override
     public synchronized void append(String tableName, RowBatch rows) {
-        getPendingRows(tableName).append(rows);
+        getPendingRows(tableName, Privilege.INSERT).append(rows);
     }
 
     /** Buffered rows are deleted in memory and follow the tombstone, so a series of corrections shares one block. */
     @Override
     public synchronized long deleteRanges(String tableName, KeyRangeSet keys) {
-        PendingRows pending = getPendingRows(tableName);
+        PendingRows pending = getPendingRows(tableName, Privilege.DELETE);
         if (keys.isEmpty()) {
             return 0;
         }
@@ -128,7 +135,7 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void addBlock(String tableName, WrittenBlock block) {
         if (block.getRowCount() > 0) {
-            getPendingRows(tableName).writes.add(Futures.immediateFuture(block));
+            getPendingRows(tableName, Privilege.INSERT).writes.add(Futures.immediateFuture(block));
             tables.getRegistrar().addBlock(tableName, block);
         }
     }
@@ -153,14 +160,29 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void commit() {
-        checkState(!isClosed, "the transaction has ended");
-        pendingByTable.values().forEach(PendingRows::flush);
-        if (verifier != null) {
-            verifier.verifyReplicas(statements);
-        }
+        prepareCommit();
         if (!statements.isEmpty() || transactionId != null) {
             catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
         }
+        isClosed = true;
+    }
+
+    @Override
+    public synchronized void createRestoredTable(TableSnapshot emptyTable) {
+        pendingByTable.values().forEach(PendingRows::flush);
+        pendingByTable.clear();
+        statements.add(TableStatements.createTable(emptyTable.name(), emptyTable.schema()));
+        openPendingRows(emptyTable).checkedPrivileges.add(Privilege.INSERT);
+    }
+
+    @Override
+    public synchronized void commitRestore(StoredCatalog backup) {
+        prepareCommit();
+        CatalogRestore.publishBackup(
+                catalog,
+                CatalogCommands.commitTransaction(getTransactionId(), user, statements)
+                        .getCommitTransaction(),
+                backup);
         isClosed = true;
     }
 
@@ -183,13 +205,46 @@ final class BlockTransaction implements Transaction {
         return catalog.read().previewStatements(user, statements);
     }
 
-    private PendingRows getPendingRows(String tableName) {
+    private void addCheckedStatement(TableStatement statement) {
+        statements.add(statement);
+        try {
+            previewStatements();
+        } catch (RuntimeException e) {
+            statements.removeLast();
+            throw e;
+        }
+    }
+
+    /** Reads the catalog only at the first use of {@code privilege} on the table. */
+    private PendingRows getPendingRows(String tableName, Privilege privilege) {
         checkState(!isClosed, "the transaction has ended");
-        return pendingByTable.computeIfAbsent(tableName, name -> {
+        PendingRows pending = pendingByTable.get(tableName);
+        if (pending == null || !pending.checkedPrivileges.contains(privilege)) {
             CatalogState state = previewStatements();
-            state.checkOwner(user, state.getTable(name));
-            return new PendingRows(state.getTable(name));
-        });
+            state.checkPrivilege(user, state.getTable(tableName), privilege);
+            pending = openPendingRows(state.getTable(tableName));
+            pending.checkedPrivileges.add(privilege);
+        }
+        return pending;
+    }
+
+    private PendingRows getOwnedRows(String tableName) {
+        CatalogState state = previewStatements();
+        state.checkOwner(user, state.getTable(tableName));
+        return openPendingRows(state.getTable(tableName));
+    }
+
+    private PendingRows openPendingRows(TableSnapshot table) {
+        checkState(!isClosed, "the transaction has ended");
+        return pendingByTable.computeIfAbsent(table.name(), _ -> new PendingRows(table));
+    }
+
+    private void prepareCommit() {
+        checkState(!isClosed, "the transaction has ended");
+        pendingByTable.values().forEach(PendingRows::flush);
+        if (verifier != null) {
+            verifier.verifyReplicas(statements);
+        }
     }
 
     private synchronized BlockId createBlockId() {
@@ -218,6 +273,7 @@ final class BlockTransaction implements Transaction {
 
         final TableSnapshot table;
         final RowBatch.Builder buffer;
+        final Set<Privilege> checkedPrivileges = EnumSet.noneOf(Privilege.class);
         final List<Future<WrittenBlock>> writes = new ArrayList<>();
 
         MemoryBudget.Reservation reservation = openReservation();

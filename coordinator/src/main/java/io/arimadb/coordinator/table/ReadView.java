@@ -1,11 +1,15 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.storage.KeyRange;
 import java.util.List;
 import java.util.Optional;
 
 /** A consistent snapshot of all tables. Thread-safe. */
 public interface ReadView extends AutoCloseable {
+    /** Returns the state that this view reads. */
+    CatalogState getCatalogState();
+
     /** Returns the tables in order of name. */
     List<TableDescription> listTables();
 

@@ -33,6 +33,11 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
+    public CatalogState getCatalogState() {
+        return state;
+    }
+
+    @Override
     public List<TableDescription> listTables() {
         return state.getTables().stream().map(SnapshotView::describeTable).toList();
     }

@@ -1,11 +1,16 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.coordinator.catalog.Grant;
+import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
+import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import java.util.Collection;
 import java.util.function.LongConsumer;
 
 /**
@@ -13,8 +18,8 @@ import java.util.function.LongConsumer;
  * include the transaction's own writes.
  *
  * <p>{@link #append}, {@link #reserveBlock} and {@link #addBlock} may be called from many threads at once. Other methods
- * are called by one thread at a time, after those calls have returned. Only the owner of a table or an administrator
- * may change it. After any failure, the caller aborts the transaction.
+ * are called by one thread at a time, after those calls have returned. A change needs its {@link Privilege}, both when
+ * it is made and at the commit. After any failure, the caller aborts the transaction.
  */
 public interface Transaction extends AutoCloseable {
     /** Creates a table that the transaction's user owns, or throws {@code DUPLICATE_TABLE}. */
@@ -24,11 +29,14 @@ public interface Transaction extends AutoCloseable {
 
     void truncateTable(String tableName);
 
+    /** Adds or removes {@code grants}, which only the table's owner and administrators may do. */
+    void changeGrants(String tableName, Collection<Grant> grants, boolean isGranted);
+
     /**
      * Returns the schema that {@link #append} expects, or throws {@code UNDEFINED_TABLE} or
-     * {@code INSUFFICIENT_PRIVILEGE}. Only the first call for a table reads the catalog.
+     * {@code INSUFFICIENT_PRIVILEGE}. Only the first call for a table and privilege reads the catalog.
      */
-    TableSchema getWritableSchema(String tableName);
+    TableSchema getWritableSchema(String tableName, Privilege privilege);
 
     /**
      * Buffers rows that have all columns of the table. Full blocks are written in the background, and this call blocks
@@ -69,6 +77,15 @@ public interface Transaction extends AutoCloseable {
      * majority of coordinators. After a failure other than {@code OUTCOME_UNKNOWN}, nothing was committed.
      */
     void commit();
+
+    /**
+     * Creates a table of a restore, and ends the appends to the preceding one. It reads no catalog state and releases the
+     * preceding table's buffer, so a restore's cost is linear in the number of tables.
+     */
+    void createRestoredTable(TableSnapshot emptyTable);
+
+    /** As {@link #commit}, together with the users, searches and table definitions of {@code backup}. */
+    void commitRestore(StoredCatalog backup);
 
     /** Discards the writes. Does nothing after a commit or an abort, and never throws. */
     void abort();

@@ -16,6 +16,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multisets;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
@@ -183,7 +184,7 @@ class TransactionTest {
     void appendToAConcurrentlyRecreatedTableIsRefused() {
         String table = createTable(cluster);
         try (Transaction writer = cluster.begin()) {
-            writer.getWritableSchema(table);
+            writer.getWritableSchema(table, Privilege.INSERT);
             assertThat(writer.hasWritten(table)).isFalse();
             writer.append(table, createRows(LongStream.of(1), 1));
             assertThat(writer.hasWritten(table)).isTrue();

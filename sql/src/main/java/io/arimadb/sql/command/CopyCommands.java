@@ -3,6 +3,7 @@ package io.arimadb.sql.command;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
@@ -25,8 +26,8 @@ public record CopyCommands(
         QueryEngine engine, QueryContext context, ClientChannel channel, FairExecutor executor, MemoryBudget budget) {
     public String copyIn(Statement.CopyIn copy) {
         Transaction transaction = context.getTransaction();
-        ColumnSelection selection =
-                ColumnSelection.of(transaction.getWritableSchema(copy.tableName()), copy.columnNames());
+        ColumnSelection selection = ColumnSelection.of(
+                transaction.getWritableSchema(copy.tableName(), Privilege.INSERT), copy.columnNames());
         CopyLoader loader = new CopyLoader(
                 copy.tableName(),
                 selection,

@@ -3,6 +3,7 @@ package io.arimadb.sql.command;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Condition;
@@ -32,7 +33,7 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
     }
 
     private PgType resolveKeyType(Statement.Delete delete) {
-        TableSchema schema = context.getTransaction().getWritableSchema(delete.tableName());
+        TableSchema schema = context.getTransaction().getWritableSchema(delete.tableName(), Privilege.DELETE);
         delete.condition().streamComparisons().forEach(comparison -> {
             if (schema.getColumnIndex(comparison.columnName()) != schema.timeColumnIndex()) {
                 throw new ArimadbException(

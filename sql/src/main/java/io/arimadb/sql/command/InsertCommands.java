@@ -2,6 +2,7 @@ package io.arimadb.sql.command;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.sql.copy.ColumnSelection;
 import io.arimadb.sql.copy.RowAssembler;
 import io.arimadb.sql.query.PreparedQuery;
@@ -91,8 +92,8 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
 
     /** Without {@code columnNames}, the fields fill the leading columns. */
     private ColumnSelection selectColumns(String tableName, List<String> columnNames, int fieldCount) {
-        ColumnSelection selection =
-                ColumnSelection.of(context.getTransaction().getWritableSchema(tableName), columnNames);
+        ColumnSelection selection = ColumnSelection.of(
+                context.getTransaction().getWritableSchema(tableName, Privilege.INSERT), columnNames);
         int columnCount = selection.columnIndexes().size();
         if (fieldCount > columnCount || (fieldCount < columnCount && !columnNames.isEmpty())) {
             throw new ArimadbException(

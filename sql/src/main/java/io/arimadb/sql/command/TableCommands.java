@@ -2,7 +2,9 @@ package io.arimadb.sql.command;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
@@ -17,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs CREATE TABLE, DROP TABLE and TRUNCATE. */
+/** Runs CREATE TABLE, DROP TABLE, TRUNCATE, GRANT and REVOKE. */
 public record TableCommands(QueryEngine engine, QueryContext context) {
     public String createTable(Statement.CreateTable create) {
         if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
@@ -67,8 +69,9 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     }
 
     public String ignoreIndex(Statement.CreateIndex create) {
-        Column timeColumn =
-                context.getTransaction().getWritableSchema(create.tableName()).getTimeColumn();
+        Column timeColumn = context.getTransaction()
+                .getWritableSchema(create.tableName(), Privilege.INSERT)
+                .getTimeColumn();
         context.sendNotice("CREATE INDEX has no effect; table \"%s\" is indexed only by its time column \"%s\""
                 .formatted(create.tableName(), timeColumn.name()));
         return "CREATE INDEX";
@@ -88,6 +91,25 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     public String truncateTables(Statement.Truncate truncate) {
         truncate.tableNames().forEach(context.getTransaction()::truncateTable);
         return "TRUNCATE TABLE";
+    }
+
+    public String changeGrants(Statement.ChangeGrants change) {
+        try (ReadView view = context.getTransaction().openView()) {
+            List<TableDescription> tables = change.tableNames().isEmpty()
+                    ? view.listTables()
+                    : change.tableNames().stream().map(view::getTable).toList();
+            for (TableDescription table : tables) {
+                context.getTransaction().changeGrants(table.name(), change.grants(), change.isGranted());
+                if (!change.isGranted()
+                        && change.grants().stream()
+                                .anyMatch(grant -> grant.grantee().equals(table.owner()))) {
+                    context.sendWarning("user \"%s\" owns table \"%s\" and keeps all privileges on it"
+                            .formatted(table.owner(), table.name()));
+                }
+            }
+        }
+        change.notices().forEach(context::sendNotice);
+        return change.isGranted() ? "GRANT" : "REVOKE";
     }
 
     private boolean shouldSkipCreation(String tableName, boolean ifNotExists) {

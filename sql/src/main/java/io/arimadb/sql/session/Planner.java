@@ -2,6 +2,7 @@ package io.arimadb.sql.session;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.command.BackupCommands;
 import io.arimadb.sql.command.CopyCommands;
 import io.arimadb.sql.command.DeleteCommand;
 import io.arimadb.sql.command.InsertCommands;
@@ -38,6 +39,11 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
             case Statement.CopyIn copy -> Plan.ofCommand(() -> copies.copyIn(copy));
             case Statement.CopyTableOut copy -> Plan.ofCommand(() -> copies.copyTableOut(copy));
             case Statement.CopyQueryOut copy -> Plan.ofCommand(() -> copies.copyQueryOut(copy));
+            case Statement.ChangeGrants change -> Plan.ofCommand(() -> tables.changeGrants(change));
+            case Statement.Backup _ ->
+                Plan.ofCommand(() -> createBackupCommands().sendBackup());
+            case Statement.Restore _ ->
+                Plan.ofCommand(() -> createBackupCommands().receiveBackup());
             case Statement.UserStatement change -> Plan.ofCommand(() -> changeUser(change));
         };
     }
@@ -51,11 +57,20 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
     }
 
     private String changeUser(Statement.UserStatement statement) {
+        checkOutsideBlock("CREATE, ALTER and DROP USER");
+        return new UserCommands(backend.catalog(), session).changeUser(statement);
+    }
+
+    private BackupCommands createBackupCommands() {
+        checkOutsideBlock("BACKUP and RESTORE");
+        return new BackupCommands(backend.catalog(), backend.tables(), session.getUser(), channel);
+    }
+
+    private void checkOutsideBlock(String commandNames) {
         if (session.getStatus() != TransactionStatus.IDLE) {
             throw new ArimadbException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION,
-                    "CREATE, ALTER and DROP USER cannot run inside a transaction block; enable autocommit");
+                    commandNames + " cannot run inside a transaction block; enable autocommit");
         }
-        return new UserCommands(backend.catalog(), session).changeUser(statement);
     }
 }

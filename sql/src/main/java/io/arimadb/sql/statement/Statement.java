@@ -1,5 +1,6 @@
 package io.arimadb.sql.statement;
 
+import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.sql.copy.CopyOptions;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
@@ -108,6 +109,16 @@ public sealed interface Statement {
 
     /** COPY (query) TO STDOUT. */
     record CopyQueryOut(Query query, CopyOptions options) implements Statement {}
+
+    /** GRANT or REVOKE; empty {@code tableNames} mean all tables, and {@code notices} tell what has no effect. */
+    record ChangeGrants(boolean isGranted, List<String> tableNames, List<Grant> grants, List<String> notices)
+            implements WriteStatement {}
+
+    /** BACKUP TO STDOUT. */
+    record Backup() implements Statement {}
+
+    /** RESTORE FROM STDIN. */
+    record Restore() implements WriteStatement {}
 
     /** CREATE USER. */
     record CreateUser(String name, String password, boolean administrator) implements UserStatement {}

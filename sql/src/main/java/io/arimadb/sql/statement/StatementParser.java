@@ -21,7 +21,6 @@ public final class StatementParser {
         "do",
         "execute",
         "explain",
-        "grant",
         "import",
         "listen",
         "load",
@@ -34,7 +33,6 @@ public final class StatementParser {
         "refresh",
         "reindex",
         "release",
-        "revoke",
         "savepoint",
         "security",
         "unlisten"
@@ -98,6 +96,16 @@ public final class StatementParser {
             case "alter" -> parseAlter(cursor);
             case "drop" -> parseDrop(cursor);
             case "truncate" -> parseTruncate(cursor);
+            case "grant" -> new GrantParser(cursor, true).parseStatement();
+            case "revoke" -> new GrantParser(cursor, false).parseStatement();
+            case "backup" -> {
+                cursor.expectWords("to", "stdout");
+                yield new Statement.Backup();
+            }
+            case "restore" -> {
+                cursor.expectWords("from", "stdin");
+                yield new Statement.Restore();
+            }
             case "analyze", "vacuum" -> parseMaintenance(cursor, command);
             case "update" -> throw TokenCursor.createUnsupportedError("UPDATE", CORRECTION_HINT);
             default ->

@@ -46,6 +46,26 @@ CREATE MACRO postgres_pg_get_function_arguments(requested) AS
     (SELECT function_parameters FROM arimadb_scan('functions') WHERE function_id = requested);
 CREATE MACRO postgres_pg_get_function_result(requested) AS 'SETOF record';
 
+-- Privileges. A user is a name or an oid, and the result is true if any privilege of the list is held.
+
+CREATE MACRO get_user_name(requested) AS coalesce(
+    (SELECT min(user_name) FROM arimadb_scan('users') WHERE requested::VARCHAR IN (user_name, user_id::VARCHAR)),
+    if(requested::VARCHAR = 'public', '', error('role "' || requested || '" does not exist')));
+CREATE MACRO parse_privileges(requested) AS list_transform(string_split(upper(requested), ','), lambda item:
+    if(regexp_full_match(trim(item), '(SELECT|INSERT|UPDATE|DELETE|TRUNCATE|REFERENCES|TRIGGER)( WITH GRANT OPTION)?'),
+        trim(item), error('unrecognized privilege type: "' || trim(item) || '"')));
+CREATE MACRO has_relation_privilege(requested_user, requested_id, requested_types) AS (
+    SELECT bool_or(list_contains(requested_types, privilege_type) AND (can_grant OR grantee IN (requested_user, ''))
+        OR list_contains(requested_types, privilege_type || ' WITH GRANT OPTION') AND can_grant)
+    FROM (SELECT *, owner_name = requested_user OR list_contains(
+            (SELECT list(user_name) FROM arimadb_scan('users') WHERE is_administrator), requested_user) AS can_grant
+        FROM relation_privileges WHERE relation_id = requested_id));
+CREATE MACRO postgres_has_table_privilege
+    (requested_table, privilege_list) AS
+        has_relation_privilege(postgres_current_user(), get_relation_id(requested_table), parse_privileges(privilege_list)),
+    (requested_role, requested_table, privilege_list) AS has_relation_privilege(
+        get_user_name(requested_role), get_relation_id(requested_table), parse_privileges(privilege_list));
+
 -- Sizes count one replica.
 
 CREATE MACRO postgres_pg_relation_size(requested) AS

@@ -1,4 +1,4 @@
--- The views of information_schema that describe schemas, tables and columns.
+-- The views of information_schema that describe schemas, tables, columns and privileges.
 
 CREATE VIEW "information_schema.schemata" AS
     SELECT 'arimadb' AS catalog_name, namespace_name AS schema_name, 'arimadb' AS schema_owner FROM namespaces;
@@ -22,6 +22,15 @@ CREATE VIEW "information_schema.columns" AS
         MAP {'date': 0, 'timestamp': 6, 'timestamptz': 6}[type_name] AS datetime_precision,
         'pg_catalog' AS udt_schema, type_name AS udt_name
     FROM relation_columns;
+
+CREATE VIEW "information_schema.table_privileges" AS
+    SELECT owner_name AS grantor, if(held.grantee = '', 'PUBLIC', held.grantee) AS grantee, 'arimadb' AS table_catalog,
+        'public' AS table_schema, relation_name AS table_name, privilege_type,
+        if(held.grantee = owner_name, 'YES', 'NO') AS is_grantable, if(privilege_type = 'SELECT', 'YES', 'NO') AS with_hierarchy
+    FROM relation_privileges AS held;
+
+CREATE VIEW "information_schema.role_table_grants" AS
+    FROM "information_schema.table_privileges" WHERE grantee <> 'PUBLIC';
 
 CREATE TABLE "information_schema.table_constraints" (constraint_schema TEXT, constraint_name TEXT, table_catalog TEXT,
     table_schema TEXT, table_name TEXT, constraint_type TEXT);

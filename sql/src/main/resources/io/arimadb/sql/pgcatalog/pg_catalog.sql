@@ -12,6 +12,30 @@ CREATE VIEW relation_columns AS
         FROM arimadb_scan('relations'))
     JOIN arimadb_scan('types') USING (type_id);
 
+-- The grants, with the implicit privileges of the owner and of PUBLIC, whose name is empty.
+CREATE VIEW relation_privileges AS
+    SELECT relation_id, relation_name, owner_name, grantee, privilege_type
+    FROM (SELECT relation_id, relation_name, owner_name, owner_name AS grantee,
+            unnest(if(is_view, ['SELECT'], ['INSERT', 'SELECT', 'DELETE', 'TRUNCATE'])) AS privilege_type
+        FROM arimadb_scan('relations'))
+    UNION ALL SELECT relation_id, relation_name, owner_name, '', 'SELECT' FROM arimadb_scan('relations')
+    UNION ALL SELECT relation_id, relation_name, owner_name, grantee, privilege_type
+        FROM arimadb_scan('relations') AS relations JOIN arimadb_scan('grants') AS grants USING (relation_name);
+
+CREATE MACRO quote_acl_name(x) AS if(regexp_full_match(x, '\w*'), x, '"' || replace(x, '"', '""') || '"');
+
+-- As in PostgreSQL, a relation without grants has no ACL.
+CREATE VIEW relation_acls AS
+    SELECT relation_id, list(acl_item ORDER BY grantee <> owner_name, grantee) AS acl_items
+    FROM (SELECT relation_id, owner_name, grantee,
+            quote_acl_name(grantee) || '=' || string_agg(letter, '' ORDER BY strpos('ardD', letter))
+                || '/' || quote_acl_name(owner_name) AS acl_item
+        FROM (SELECT *, MAP {'INSERT': 'a', 'SELECT': 'r', 'DELETE': 'd', 'TRUNCATE': 'D'}[privilege_type] AS letter
+            FROM relation_privileges)
+        WHERE relation_name IN (SELECT relation_name FROM arimadb_scan('grants'))
+        GROUP BY relation_id, owner_name, grantee)
+    GROUP BY relation_id;
+
 CREATE VIEW "pg_catalog.pg_namespace" AS
     SELECT namespace_id AS oid, namespace_name AS nspname, 10::UINTEGER AS nspowner, NULL::VARCHAR[] AS nspacl
     FROM namespaces;
@@ -24,8 +48,8 @@ CREATE VIEW "pg_catalog.pg_class" AS
         if(is_view, 'v', 'r') AS relkind, len(column_names)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
         false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
         false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
-        NULL::VARCHAR[] AS relacl, NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
-    FROM arimadb_scan('relations');
+        acl_items AS relacl, NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
+    FROM arimadb_scan('relations') LEFT JOIN relation_acls USING (relation_id);
 
 CREATE VIEW "pg_catalog.pg_attribute" AS
     SELECT relation_id AS attrelid, column_name AS attname, type_id AS atttypid, -1 AS attstattarget,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
@@ -129,6 +130,11 @@ class PushdownTest {
 
         @Override
         public void sendNotice(String message) {}
+
+        @Override
+        public CatalogState getCatalogState() {
+            return CatalogState.EMPTY;
+        }
 
         @Override
         public List<TableDescription> listTables() {

@@ -9,7 +9,10 @@ import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The network encoding of a {@link RowBatch}: its column types, its row count, then the pages of each column. */
+/**
+ * The encoding of a {@link RowBatch} on the network and in backup files: its column types, its row count, then the pages
+ * of each column.
+ */
 public final class RowBatchCodec {
     private RowBatchCodec() {}
 

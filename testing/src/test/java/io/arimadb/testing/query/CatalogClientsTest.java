@@ -52,6 +52,7 @@ class CatalogClientsTest {
             \\dt+ listed*;      public|listed_load|table|arimadb|permanent|column_blocks|0 bytes
             \\d listed_load;    ts|timestamp with time zone||not null
             \\d+ listed_load;   Load MW|double precision||||plain
+            \\dp listed_load;   public|listed_load|table
             \\dv;               public|arima_fits|view|arimadb
             \\d arima_fits;     ar_params|double precision[]
             \\du;               arimadb|Superuser

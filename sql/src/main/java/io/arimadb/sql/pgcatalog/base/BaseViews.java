@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
+import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.sql.function.Functions;
@@ -90,6 +91,18 @@ public final class BaseViews {
                     .withColumn("is_administrator", PgType.BOOL, User::isAdministrator),
             scope -> scope.getCoordinator().getCatalog().read().getUsers().stream());
 
+    private static final View<TableGrant> GRANTS = new View<>(
+            "grants",
+            new RowType<TableGrant>()
+                    .withColumn("relation_name", PgType.TEXT, TableGrant::tableName)
+                    .withColumn("grantee", PgType.TEXT, row -> row.grant().grantee())
+                    .withColumn(
+                            "privilege_type",
+                            PgType.TEXT,
+                            row -> row.grant().privilege().name()),
+            scope -> scope.getTables().getCatalogState().getTables().stream()
+                    .flatMap(table -> table.grants().stream().map(grant -> new TableGrant(table.name(), grant))));
+
     private static final View<QueryContext> SESSION = new View<>(
             "session",
             new RowType<QueryContext>()
@@ -154,7 +167,7 @@ public final class BaseViews {
             _ -> Functions.getFunctions().stream());
 
     private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(
-            List.<View<?>>of(RELATIONS, TYPES, USERS, SESSION, ACTIVITY, SETTINGS, FUNCTIONS), View::name);
+            List.<View<?>>of(RELATIONS, TYPES, USERS, GRANTS, SESSION, ACTIVITY, SETTINGS, FUNCTIONS), View::name);
 
     private record Relation(
             long oid,
@@ -164,6 +177,8 @@ public final class BaseViews {
             long byteCount,
             List<ResultColumn> columns,
             List<String> notNullColumns) {}
+
+    private record TableGrant(String tableName, Grant grant) {}
 
     private BaseViews() {}
 
