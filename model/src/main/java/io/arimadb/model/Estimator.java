@@ -10,6 +10,7 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.optimizer.StartConfirmation;
 import io.arimadb.model.series.CanonicalTiles;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
@@ -102,7 +103,14 @@ public final class Estimator {
         if (isCanonical || start.isExact()) {
             int maxStepCount = isCanonical ? RowIteration.MAX_STEP_COUNT : MAX_DIRECT_STEP_COUNT;
             RowIteration.Result result = RowIteration.minimize(
-                    rowsFactory, rowCount, transform, start.point(), hessians, listener, maxStepCount);
+                    rowsFactory,
+                    rowCount,
+                    transform,
+                    start.point(),
+                    hessians,
+                    listener,
+                    maxStepCount,
+                    start.isExact() ? new StartConfirmation(transform, start.sumOfSquares()) : null);
             if (isCanonical || result.converged()) {
                 return createModel(order, levels, rowCount, result, start.getPassCount());
             }

@@ -6,7 +6,9 @@ import io.arimadb.model.optimizer.NewtonOptimizer;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.optimizer.RoundingCheck;
+import io.arimadb.model.optimizer.StartConfirmation;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +60,14 @@ public final class RowIteration {
             double[] startPoint,
             HessianSource hessians,
             FitListener listener) {
-        return minimize(objectiveFactory, rowCount, transform, startPoint, hessians, listener, MAX_STEP_COUNT);
+        return minimize(objectiveFactory, rowCount, transform, startPoint, hessians, listener, MAX_STEP_COUNT, null);
     }
 
-    /** Takes at most {@code maxStepCount} steps, apart from those that a restart discards. */
+    /**
+     * Takes at most {@code maxStepCount} steps, apart from those that a restart discards.
+     *
+     * @param confirmation null unless {@code startPoint} is a minimum of the source of {@code hessians}
+     */
     public static Result minimize(
             Function<PassListener, Objective> objectiveFactory,
             long rowCount,
@@ -69,17 +75,24 @@ public final class RowIteration {
             double[] startPoint,
             HessianSource hessians,
             FitListener listener,
-            int maxStepCount) {
+            int maxStepCount,
+            @Nullable StartConfirmation confirmation) {
         RowObjective objective = new RowObjective(objectiveFactory, hessians, listener);
         RoundingCheck check = new RoundingCheck(transform, rowCount, objective::getBoundaryMismatch);
+        AtomicBoolean isWellConditioned = new AtomicBoolean();
         NewtonOptimizer.Result minimum = NewtonOptimizer.minimize(
-                objective, transform, startPoint, Math.min(maxStepCount, MAX_DOUBLE_STEP_COUNT), check);
+                objective, transform, startPoint, Math.min(maxStepCount, MAX_DOUBLE_STEP_COUNT), step -> {
+                    boolean isAccurate =
+                            (confirmation != null && objective.isAtSummaryStart() && confirmation.isConfirmedBy(step))
+                                    || check.test(step);
+                    isWellConditioned.set(!isAccurate && check.isWellConditioned(step));
+                    return isAccurate;
+                });
         int stepCount = minimum.stepCount();
         if (!minimum.converged() && stepCount < maxStepCount) {
-            objective.enableCompensation();
-            // The step at which doubles fail depends on the chunking. The zero start is far from a minimum, so that
-            // step
-            // could decide which one it reaches, unless the whole path is repeated.
+            objective.enableCompensation(isWellConditioned.get());
+            // The step at which doubles fail depends on the chunking. The zero start is far from a minimum,
+            // so that step could decide which one it reaches, unless the whole path is repeated.
             minimum = Arrays.stream(startPoint).allMatch(coordinate -> coordinate == 0)
                     ? NewtonOptimizer.minimize(objective, transform, startPoint, maxStepCount)
                     : NewtonOptimizer.minimize(objective, transform, minimum.point(), maxStepCount - stepCount);

@@ -16,7 +16,7 @@ import org.apache.commons.numbers.core.DD;
  * costs several times more there, comes from the summary where that is accurate.
  */
 final class RowObjective implements NewtonOptimizer.Function {
-    /** A fit that has not converged after this many evaluations no longer relies on the summary. */
+    /** A fit that has not converged after this many evaluations in one precision no longer relies on the summary. */
     private static final int MAX_SUMMARY_HESSIAN_COUNT = 3;
 
     /** The rounding error of {@code ln(SSE) / 2} in compensated arithmetic, with that of the optimizer's coordinates. */
@@ -26,6 +26,8 @@ final class RowObjective implements NewtonOptimizer.Function {
     private final HessianSource hessians;
     private Precision precision = Precision.DOUBLE;
     private int evaluationCount;
+    private int remainingSummaryHessianCount = MAX_SUMMARY_HESSIAN_COUNT;
+    private boolean isHessianFromSummary;
     private int passCount;
     private double[] latestResiduals = {};
     private double[] acceptedResiduals = {};
@@ -40,8 +42,9 @@ final class RowObjective implements NewtonOptimizer.Function {
         });
     }
 
-    /** Makes all further evaluations use compensated arithmetic, and the Hessian of the rows. */
-    void enableCompensation() {
+    /** Makes all further evaluations use compensated arithmetic. */
+    void enableCompensation(boolean allowsSummaryHessian) {
+        remainingSummaryHessianCount = allowsSummaryHessian && isHessianFromSummary ? MAX_SUMMARY_HESSIAN_COUNT : 0;
         precision = Precision.COMPENSATED;
     }
 
@@ -81,6 +84,11 @@ final class RowObjective implements NewtonOptimizer.Function {
         return Double.isNaN(latestMismatch) ? acceptedMismatch : Math.max(acceptedMismatch, latestMismatch);
     }
 
+    /** Returns whether the only evaluation so far took its Hessian from the summary. */
+    boolean isAtSummaryStart() {
+        return evaluationCount == 1 && isHessianFromSummary;
+    }
+
     /** The sequential objective reports no passes: it takes one per evaluation. */
     int getPassCount() {
         return Math.max(passCount, evaluationCount);
@@ -88,12 +96,14 @@ final class RowObjective implements NewtonOptimizer.Function {
 
     /** Returns an SSE of NaN, which the optimizer never accepts, if the boundary states do not converge. */
     private Quadratic evaluateRows(DD[] coefficients) {
-        double[][] hessian = precision == Precision.DOUBLE && evaluationCount < MAX_SUMMARY_HESSIAN_COUNT
+        double[][] hessian = remainingSummaryHessianCount > 0
                 ? hessians.findHessian(DoubleDoubles.getHighParts(coefficients))
                 : null;
         Evaluation evaluation = rows.evaluate(
                 coefficients, hessian == null ? DerivativeOrder.HESSIAN : DerivativeOrder.GRADIENT, precision);
         evaluationCount++;
+        remainingSummaryHessianCount--;
+        isHessianFromSummary = hessian != null;
         latestResiduals = evaluation.lastResiduals();
         latestMismatch = evaluation.boundaryMismatch();
         return new Quadratic(

@@ -63,6 +63,18 @@ final class FactorTransfer {
         return (significantDegree + 1) * period + maxBlockLength;
     }
 
+    /**
+     * Returns about the largest factor by which a change of the start state grows before it decays: 1 for a single root, and
+     * the gain of the other roots for several.
+     */
+    synchronized double computeTransientGain() {
+        double gain = 1;
+        for (int exponent = 0; exponent < MAX_DECAY_EXPONENT && !isNegligible(getSquare(exponent)); exponent++) {
+            gain = Math.max(gain, computeNorm(getSquare(exponent)[0]));
+        }
+        return gain;
+    }
+
     /** Writes to {@code block} of {@code endChange} the effect that {@code startChange} has after {@code rowCount} rows. */
     void propagateChange(StateBlock block, double[] startChange, int rowCount, double[] endChange) {
         DD[][][] weights = getWeights(rowCount);
@@ -171,10 +183,16 @@ final class FactorTransfer {
     private boolean isNegligible(DD[][] polynomial) {
         double norm = 0;
         for (DD[] row : polynomial) {
-            for (DD weight : row) {
-                norm += Math.abs(weight.doubleValue());
-            }
+            norm += computeNorm(row);
         }
         return norm <= precision.scaleTolerance(NEGLIGIBLE_WEIGHT);
+    }
+
+    private static double computeNorm(DD[] weights) {
+        double norm = 0;
+        for (DD weight : weights) {
+            norm += Math.abs(weight.doubleValue());
+        }
+        return norm;
     }
 }

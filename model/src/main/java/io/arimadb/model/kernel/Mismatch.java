@@ -1,5 +1,7 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+
 /**
  * How far assumed boundary states are from the true states. Both components are NaN if the recurrence overflowed.
  *
@@ -8,6 +10,7 @@ package io.arimadb.model.kernel;
  */
 public record Mismatch(double relative, double toleranceRatio) {
     private static final double MIN_TOLERANCE = 1e-12;
+    private static final double MAX_AMPLIFIED_TOLERANCE = 1e-5;
     private static final double ROUNDING_ERROR = Math.ulp(1.0);
 
     /** The decay length is about this many time constants, and no time constant exceeds the length of the series. */
@@ -21,8 +24,8 @@ public record Mismatch(double relative, double toleranceRatio) {
      */
     static Mismatch of(RecurrenceTask task, double[] differences, double[] magnitudes) {
         double memoryLength = Math.min((double) task.decayLength(), TIME_CONSTANTS_PER_DECAY * task.seriesRowCount());
-        double residualTolerance = Math.max(MIN_TOLERANCE, 4 * ROUNDING_ERROR * Math.sqrt(memoryLength));
-        double derivativeTolerance = Math.max(MIN_TOLERANCE, ROUNDING_ERROR * memoryLength);
+        double residualTolerance = amplifyTolerance(task, 4 * ROUNDING_ERROR * Math.sqrt(memoryLength));
+        double derivativeTolerance = amplifyTolerance(task, ROUNDING_ERROR * memoryLength);
         FilterGraph graph = task.recurrence().getGraphs().exact();
         double relative = 0;
         double toleranceRatio = 0;
@@ -35,6 +38,17 @@ public record Mismatch(double relative, double toleranceRatio) {
         }
         return new Mismatch(
                 relative, toleranceRatio / task.recurrence().getPrecision().scaleTolerance(1));
+    }
+
+    /**
+     * Further roots amplify the rounding error of the slowest one. Seeded chunks and compensated arithmetic keep the strict
+     * tolerance, because their mismatch does not reach the optimizer's estimate of rounding errors.
+     */
+    private static double amplifyTolerance(RecurrenceTask task, double singleRootTolerance) {
+        boolean isStrict = task.seeding() == Seeding.CHUNKS || task.recurrence().getPrecision() != Precision.DOUBLE;
+        double amplified =
+                isStrict ? 0 : singleRootTolerance * task.recurrence().getTransientGain();
+        return Math.max(Math.max(MIN_TOLERANCE, singleRootTolerance), Math.min(amplified, MAX_AMPLIFIED_TOLERANCE));
     }
 
     /** Returns whether another pass is required. It is not after an overflow, which the sums show. */

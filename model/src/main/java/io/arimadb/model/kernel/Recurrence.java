@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -31,6 +32,8 @@ public final class Recurrence {
     private final DifferencedRows.Format rowFormat;
     private final Map<Integer, FactorTransfer> transfers = new ConcurrentHashMap<>();
     private final Supplier<long[]> factorDecayLengths = Suppliers.memoize(this::computeFactorDecayLengths);
+    private final Supplier<Double> transientGain = Suppliers.memoize(() ->
+            streamTransfers().mapToDouble(FactorTransfer::computeTransientGain).reduce(1, Math::max));
 
     /** Creates the recurrence at {@code coefficients}, which have {@link Order}'s layout, with or without a mean. */
     public Recurrence(Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
@@ -85,6 +88,11 @@ public final class Recurrence {
         return Arrays.stream(lengths, 0, lengths.length - 1).sum();
     }
 
+    /** Returns the largest {@link FactorTransfer#computeTransientGain} of the MA factors. */
+    double getTransientGain() {
+        return transientGain.get();
+    }
+
     RecurrenceShape getShape() {
         return shape;
     }
@@ -125,11 +133,14 @@ public final class Recurrence {
     }
 
     private long[] computeFactorDecayLengths() {
+        return streamTransfers().mapToLong(FactorTransfer::computeDecayLength).toArray();
+    }
+
+    private Stream<FactorTransfer> streamTransfers() {
         return graphs.exact().stateBlocks().stream()
                 .map(StateBlock::factorIndex)
                 .distinct()
-                .mapToLong(factorIndex -> getTransfer(factorIndex).computeDecayLength())
-                .toArray();
+                .map(this::getTransfer);
     }
 
     private DD computeGain(Gain gain) {

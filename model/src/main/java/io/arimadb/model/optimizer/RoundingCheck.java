@@ -54,6 +54,11 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
                                         || sumError * sensitivity.endGradient[i] < Math.abs(multipliers[i])));
     }
 
+    /** Returns whether a Hessian whose elements are doubles, but free of the filters' errors, determines the curvature. */
+    public boolean isWellConditioned(Step step) {
+        return SUMMATION_ERROR * computeSensitivity(step).curvature <= MAX_CURVATURE_ERROR;
+    }
+
     /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */
     private double estimateSumError(LocalModel model) {
         double residualMagnitude = Math.sqrt(model.getSumOfSquares().value() / rowCount);
