@@ -18,6 +18,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.iteration.InterceptedSeries;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.TaskResult;
@@ -111,7 +113,7 @@ class EstimatorAgreementTest {
         double[] values = testCase.values().get();
         ChunkedSeries series = LocalSeries.of(values, 7);
         ChunkedSeries faultySeries = new InterceptedSeries(series, (task, _) -> {
-            TaskResult result = series.runTask(task, List.of());
+            TaskResult result = series.runTask(disableSteadyForm(task), List.of());
             return new TaskResult(
                     result.sums(),
                     result.chunkOutputs().stream()
@@ -130,6 +132,14 @@ class EstimatorAgreementTest {
         assertThatThrownBy(() -> assertMatches("oracle", faulty, minimum, oracle.computeLogLikelihood(minimum)))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("coefficients");
+    }
+
+    /** The steady form's derivatives assume true start states. From wrong ones, the fit may not converge at all. */
+    private static ChunkTask disableSteadyForm(ChunkTask chunkTask) {
+        RecurrenceTask task = RecurrenceTask.fromChunkTask(chunkTask);
+        return new RecurrenceTask(
+                        task.recurrence(), task.seriesRowCount(), task.seriesRowCount(), task.seeding(), task.output())
+                .toChunkTask();
     }
 
     private static void assertAgreement(double[] values, String order, FitOptions options, int... chunkCounts) {
