@@ -1,6 +1,9 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.Order;
+import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
@@ -11,17 +14,25 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Compiles the kernels of all {@linkplain RecurrenceShape#isCommon common} shapes before a fit needs them. Other kernels are compiled once they are hot. */
 public final class KernelWarmUp {
     private static final int ROW_COUNT = 40_003;
-    private static final int PASS_COUNT = 60;
+    private static final long FIRST_ROW_INDEX = 1L << 32;
+    private static final int SEARCH_COUNT = 300;
+    private static final int ORDERS_PER_SEARCH = 6;
+    private static final long CACHE_BYTES = 1 << 20;
+
+    /** These decay within a chunk's history, within a lane, and beyond it. */
+    private static final double[] MA_ROOTS = {0.5, 0.98, 0.9999};
+
     private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
 
     private KernelWarmUp() {}
 
     /**
-     * Returns at once. The first call starts a few seconds of background work, so call it only once the process has reason
+     * Returns at once. The first call starts about ten seconds of background work, so call it only once the process has reason
      * to expect millions of rows.
      */
     public static void startInBackground() {
@@ -43,15 +54,48 @@ public final class KernelWarmUp {
         SummaryTask.warmUpLoops(chunk);
         List<Recurrence> recurrences = listCommonRecurrences();
         recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().steady()));
-        for (int pass = 0; pass < PASS_COUNT; pass++) {
-            for (Recurrence recurrence : recurrences) {
-                RecurrenceTask task =
-                        RecurrenceTask.of(recurrence, 3L * ROW_COUNT, Seeding.values()[pass % Seeding.values().length]);
-                TaskInput input = new TaskInput(task.toChunkTask(), ROW_COUNT, history, new double[0]);
-                ChunkEvaluation.evaluateTasks(chunk, List.of(input), KernelKind.TIERED);
+        try (BudgetedCache cache = new BudgetedCache(new MemoryBudget(4 * CACHE_BYTES), "the warm-up", CACHE_BYTES)) {
+            SplittableRandom random = new SplittableRandom(0);
+            for (int search = 0; search < SEARCH_COUNT; search++) {
+                runSearch(chunk.withCache(cache, 0), history, random);
             }
         }
         recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().exact()));
+    }
+
+    /** Takes the branches of a real search's two passes, so that the JIT compiler need not discard its code later. */
+    private static void runSearch(ChunkValues chunk, double[] history, SplittableRandom random) {
+        List<RecurrenceTask> tasks = Stream.generate(() -> createTask(random))
+                .limit(ORDERS_PER_SEARCH)
+                .toList();
+        for (Output output : List.of(Output.END_STATE, Output.SUMS)) {
+            List<TaskInput> inputs = new ArrayList<>();
+            for (RecurrenceTask task : tasks) {
+                boolean isSeeded = task.seeding() == Seeding.CHUNKS;
+                int historyLength = (int) task.getHistoryLength();
+                int stateLength =
+                        isSeeded || output == Output.END_STATE ? 0 : task.getChunkOutputLength(FIRST_ROW_INDEX);
+                inputs.add(new TaskInput(
+                        (isSeeded ? task : task.withOutput(output)).toChunkTask(),
+                        FIRST_ROW_INDEX,
+                        Arrays.copyOfRange(history, history.length - historyLength, history.length),
+                        Arrays.copyOf(history, stateLength)));
+            }
+            ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
+        }
+    }
+
+    private static RecurrenceTask createTask(SplittableRandom random) {
+        int p = random.nextInt(RecurrenceShape.MAX_COMMON_P + 1);
+        int d = random.nextInt(3);
+        int q = random.nextInt(RecurrenceShape.MAX_COMMON_Q + 1);
+        double[] coefficients = new double[p + q + (d == 0 ? 1 : 0)];
+        int rootIndex = q == 0 ? 0 : random.nextInt(MA_ROOTS.length);
+        if (q > 0) {
+            coefficients[p] = -MA_ROOTS[rootIndex];
+        }
+        Recurrence recurrence = new Recurrence(Order.of(p, d, q), coefficients, DerivativeOrder.GRADIENT);
+        return RecurrenceTask.of(recurrence, 2 * FIRST_ROW_INDEX, rootIndex == 0 ? Seeding.CHUNKS : Seeding.LANES);
     }
 
     /** Returns one recurrence of each common shape. A kernel does not depend on d. */
@@ -60,10 +104,8 @@ public final class KernelWarmUp {
         for (int p = 0; p <= RecurrenceShape.MAX_COMMON_P; p++) {
             for (int q = 0; q <= RecurrenceShape.MAX_COMMON_Q; q++) {
                 for (int meanCount = 0; meanCount <= 1; meanCount++) {
-                    double[] coefficients = new double[p + q + meanCount];
-                    Arrays.fill(coefficients, 0.125);
                     recurrences.add(
-                            new Recurrence(Order.of(p, 1 - meanCount, q), coefficients, DerivativeOrder.GRADIENT));
+                            new Recurrence(Order.of(p, 0, q), new double[p + q + meanCount], DerivativeOrder.GRADIENT));
                 }
             }
         }
