@@ -102,10 +102,10 @@ public final class OverloadBenchmark implements Callable<Integer> {
             System.out.println("  heavy user, after " + stopwatch + ":");
             outcomes.forEachEntry((outcome, count) -> System.out.printf("    %d x %s%n", count, outcome));
             boolean hasPassed = checkNewSession(
-                            "other user's sort",
-                            () -> connectAs(LIGHT_USER),
-                            "SELECT * FROM (SELECT value FROM overload_long ORDER BY value OFFSET 1e7) s LIMIT 1")
-                    & checkNewSession("administrator", cluster::connect, "SELECT count(*) FROM arimadb_workers");
+                    "other user's sort",
+                    () -> connectAs(LIGHT_USER),
+                    "SELECT * FROM (SELECT value FROM overload_long ORDER BY value OFFSET 1e7) s LIMIT 1");
+            hasPassed &= checkNewSession("administrator", cluster::connect, "SELECT count(*) FROM arimadb_workers");
             Blocking.sleep(Duration.ofSeconds(3));
             isLoaded.set(false);
             printTimes("other user's searches", searches.get());

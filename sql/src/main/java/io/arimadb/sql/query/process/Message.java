@@ -13,6 +13,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A message between a coordinator and a query process, framed like one of the PostgreSQL protocol. */
+@SuppressWarnings("EnumOrdinal") // Both ends are the same build.
 record Message(MessageType type, List<? extends @Nullable Object> values) {
     static Message of(MessageType type, @Nullable Object... values) {
         return new Message(type, Arrays.asList(values));
