@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.duckdb;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.sql.query.RowCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,16 +22,18 @@ public final class ResultCursor implements RowCursor {
 
     @Override
     public boolean next() {
-        fillBuffer();
+        boolean hasRow = fillBuffer();
         rowIndex++;
-        return !isExhausted;
+        return hasRow;
     }
 
-    /** Computes the next chunk, unless the current one has a row left or the result has ended. */
-    public void fillBuffer() {
+    /** Computes the next chunk unless the current one has a row left, and returns whether there is a next row. */
+    @CanIgnoreReturnValue
+    public boolean fillBuffer() {
         while (!hasBufferedRow() && !isExhausted) {
             readChunk();
         }
+        return !isExhausted;
     }
 
     public boolean hasBufferedRow() {

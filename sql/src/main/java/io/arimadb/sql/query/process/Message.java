@@ -27,9 +27,13 @@ record Message(MessageType type, List<? extends @Nullable Object> values) {
     }
 
     void writeMessage(MessageWriter writer) {
+        bufferMessage(writer);
+        writer.flush();
+    }
+
+    void bufferMessage(MessageWriter writer) {
         ValueCodec.writeList(writer.beginMessage((char) type.ordinal()), values);
         writer.endMessage();
-        writer.flush();
     }
 
     <T> T getValue(int index, Class<T> valueType) {

@@ -5,6 +5,8 @@ package io.arimadb.sql.query.process;
  * query process may send requests of its own. Both ends are the same build, so the protocol has no version.
  */
 enum MessageType {
+    /** To the query process, first and without a result: the id by which standard input can cancel the statement. */
+    IDENTIFY,
     /** To the query process: the SQL. The result is the columns. */
     DESCRIBE,
     /** To the query process: the SQL and the time zone. */

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.process;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -41,7 +42,7 @@ final class QueryProcess {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xms32m",
+                "-Xms128m",
                 "-Xmx" + MAX_HEAP_MIB + "m",
                 "-XX:+UseSerialGC",
                 "-XX:+ExitOnOutOfMemoryError",
@@ -86,6 +87,15 @@ final class QueryProcess {
         }
         if (residentMib > MAX_RESIDENT_MIB) {
             killProcess("memory", createMemoryError("memory limit of " + MAX_RESIDENT_MIB));
+        }
+    }
+
+    void sendCancellation(long statementId) {
+        try {
+            process.getOutputStream().write(Longs.toByteArray(statementId));
+            process.getOutputStream().flush();
+        } catch (IOException _) {
+            // The process has exited, and the statement with it.
         }
     }
 

@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Assigns statements to query processes. A process serves one user's open statements, so that its memory limit or its
- * end affects nobody else, and is free for anyone after the last of them. Users share processes only when the pool is
- * at its maximum size and all are in use. Thread-safe. See journal/query-processes.md.
+ * end affects nobody else, and is free for anyone after the last of them. Users share a process only if none is free,
+ * and either the pool is at its maximum size or a statement that reads no table would have to wait for a JVM to start. Thread-safe. See journal/query-processes.md.
  */
 public final class QueryProcessPool implements AutoCloseable {
     private static final int MIN_PROCESS_COUNT = 2;
@@ -132,9 +132,11 @@ public final class QueryProcessPool implements AutoCloseable {
     synchronized Lease acquireProcess(String user, boolean readsTables) {
         long startNanos = System.nanoTime();
         while (!isClosed) {
+            boolean mayShare = !readsTables && System.nanoTime() - startNanos > GROWTH_DELAY.toNanos();
             Optional<Member> own = findOwnProcess(user, readsTables);
-            Optional<Member> chosen =
-                    own.isPresent() ? own.filter(member -> member.canStart(readsTables)) : chooseProcess(user);
+            Optional<Member> chosen = own.isPresent()
+                    ? own.filter(member -> member.canStart(readsTables))
+                    : chooseProcess(user, mayShare);
             if (chosen.isPresent()) {
                 Lease lease = new Lease(chosen.get(), user, readsTables);
                 chosen.get().leases.add(lease);
@@ -148,7 +150,7 @@ public final class QueryProcessPool implements AutoCloseable {
                 throw createRefusal(user, isFull, own.isPresent());
             }
             try {
-                TimeUnit.NANOSECONDS.timedWait(this, Math.min(remaining.toNanos(), IDLE_DELAY.toNanos()));
+                TimeUnit.NANOSECONDS.timedWait(this, Math.min(remaining.toNanos(), GROWTH_DELAY.toNanos()));
             } catch (InterruptedException e) {
                 throw Blocking.toCanceled(e);
             }
@@ -189,12 +191,12 @@ public final class QueryProcessPool implements AutoCloseable {
                 .findFirst();
     }
 
-    private Optional<Member> chooseProcess(String user) {
+    private Optional<Member> chooseProcess(String user, boolean mayShare) {
         List<Member> free = members.stream().filter(Member::isFree).toList();
         if (isRestricted(user)) {
             return free.stream().skip(1).findFirst();
         }
-        if (!free.isEmpty() || !isAtMaximum()) {
+        if (!free.isEmpty() || !(mayShare || isAtMaximum())) {
             return free.stream().findFirst();
         }
         return members.stream()

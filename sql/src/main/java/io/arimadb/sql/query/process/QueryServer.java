@@ -6,9 +6,9 @@ import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
 import io.arimadb.sql.query.duckdb.ScalarFunction;
 import io.arimadb.sql.query.duckdb.ScanSource;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
@@ -34,7 +34,7 @@ public final class QueryServer {
             List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName)
             throws IOException {
         Path directory = Path.of(System.getProperty("java.io.tmpdir"));
-        Thread.ofPlatform().daemon().start(() -> haltAfterCoordinator(directory));
+        Thread.ofPlatform().daemon().start(() -> readCancellations(directory));
         List<ScalarFunction> allFunctions = ImmutableList.<ScalarFunction>builder()
                 .addAll(functions)
                 .add(ServedStatement.SIGNAL_SESSION)
@@ -72,12 +72,14 @@ public final class QueryServer {
         Stream.ofNullable(directory.toFile().listFiles()).flatMap(Stream::of).forEach(File::delete);
     }
 
-    /** The kernel closes the other end of standard input however the coordinator exits. */
-    private static void haltAfterCoordinator(Path directory) {
-        try {
-            System.in.transferTo(OutputStream.nullOutputStream());
+    /** Halts at the end of standard input, which the kernel closes however the coordinator exits. */
+    private static void readCancellations(Path directory) {
+        try (DataInputStream input = new DataInputStream(System.in)) {
+            while (true) {
+                ServedStatement.cancelStatement(input.readLong());
+            }
         } catch (IOException _) {
-            // A broken pipe means the same as its end.
+            // The coordinator has exited.
         }
         deleteDirectory(directory);
         Runtime.getRuntime().halt(0);

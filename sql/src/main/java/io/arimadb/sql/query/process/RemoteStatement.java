@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class RemoteStatement implements RowCursor {
 
     private static final int MAX_UNRESERVED_MESSAGE_BYTES = 16 << 10;
 
+    private static final AtomicLong LAST_ID = new AtomicLong();
+
+    private final long id = LAST_ID.incrementAndGet();
     private final QueryProcessPool.Lease lease;
     private final QueryContext context;
     private final MemoryBudget.Reservation reservation;
@@ -65,6 +69,7 @@ final class RemoteStatement implements RowCursor {
             lease.releaseProcess();
             throw createFailure(e);
         }
+        Message.of(MessageType.IDENTIFY, id).bufferMessage(connection.writer);
     }
 
     Message callProcess(Message request) {
@@ -116,7 +121,7 @@ final class RemoteStatement implements RowCursor {
     }
 
     private void stopStatement() {
-        if (!connection.closeConnection(STOP_TIMEOUT)) {
+        if (!connection.closeConnection(STOP_TIMEOUT, () -> lease.getProcess().sendCancellation(id))) {
             lease.getProcess().killAfterCancellation();
         }
         lease.releaseProcess();

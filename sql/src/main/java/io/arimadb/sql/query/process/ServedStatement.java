@@ -20,17 +20,22 @@ import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The query process's end of one statement. The end of the coordinator's stream cancels the statement, and closing the
+ * The query process's end of one statement. The end of the coordinator's stream ends the statement, and closing the
  * connection confirms that its memory is free.
  */
 final class ServedStatement implements Runnable {
     private static final ScopedValue<ServedStatement> CURRENT = ScopedValue.newInstance();
+
+    private static final Map<Long, Thread> THREADS_BY_STATEMENT_ID = new ConcurrentHashMap<>();
+
+    /** Later pages span chunks, which saves round trips. Earlier ones do not, so that the first rows wait for no others. */
+    private static final int SINGLE_CHUNK_PAGE_COUNT = 4;
 
     static final ScalarFunction SIGNAL_SESSION = new ScalarFunction(
             "signal_session",
@@ -44,59 +49,46 @@ final class ServedStatement implements Runnable {
     private final EmbeddedDatabase database;
     private final SocketChannel channel;
     private final MessageWriter writer;
-    private final BlockingQueue<Message> received = new LinkedBlockingQueue<>();
+    private final MessageReader reader;
     private @Nullable ResultCursor cursor;
-    private @Nullable Thread servingThread;
+    private long pageCount;
 
     ServedStatement(EmbeddedDatabase database, SocketChannel channel) {
         this.database = database;
         this.channel = channel;
+        this.reader = new MessageReader(Channels.newInputStream(channel));
         this.writer = new MessageWriter(Channels.newOutputStream(channel));
+    }
+
+    /** Has no effect if the statement has not started or has ended. */
+    static void cancelStatement(long statementId) {
+        THREADS_BY_STATEMENT_ID.computeIfPresent(statementId, (_, thread) -> {
+            thread.interrupt();
+            return thread;
+        });
     }
 
     @Override
     public void run() {
-        setServingThread(Thread.currentThread());
-        Thread.startVirtualThread(this::receiveMessages);
         try (channel) {
             ScopedValue.where(CURRENT, this).run(this::serveRequests);
         } catch (IOException | ConnectionException | ArimadbException _) {
             // The coordinator has ended the statement.
-        } finally {
-            setServingThread(null);
-        }
-    }
-
-    private synchronized void setServingThread(@Nullable Thread thread) {
-        servingThread = thread;
-    }
-
-    private void receiveMessages() {
-        MessageReader reader = new MessageReader(Channels.newInputStream(channel));
-        try {
-            while (true) {
-                received.add(Message.readMessage(reader, _ -> {}));
-            }
-        } catch (ConnectionException _) {
-            cancelStatement();
-        }
-    }
-
-    private synchronized void cancelStatement() {
-        if (servingThread != null) {
-            servingThread.interrupt();
         }
     }
 
     private void serveRequests() {
+        long statementId = readMessage().getValue(0, Long.class);
+        THREADS_BY_STATEMENT_ID.put(statementId, Thread.currentThread());
         try {
             while (true) {
-                Message response = handleRequest(takeMessage());
+                Message response = handleRequest(readMessage());
                 // A write by an interrupted thread would close the connection before the cursor.
                 Blocking.checkInterrupted();
                 response.writeMessage(writer);
             }
         } finally {
+            THREADS_BY_STATEMENT_ID.remove(statementId);
             if (cursor != null) {
                 cursor.close();
             }
@@ -131,10 +123,10 @@ final class ServedStatement implements Runnable {
         }
     }
 
-    /** Stays within one chunk, so that rows do not wait for later ones. */
-    private static List<List<@Nullable Object>> fetchRows(ResultCursor rows) {
+    private List<List<@Nullable Object>> fetchRows(ResultCursor rows) {
         rows.fillBuffer();
-        return ValueCodec.collectPage(rows::hasBufferedRow, rows::readRow);
+        return ValueCodec.collectPage(
+                ++pageCount > SINGLE_CHUNK_PAGE_COUNT ? rows::fillBuffer : rows::hasBufferedRow, rows::readRow);
     }
 
     private ScanSource bindSource(String name) {
@@ -158,14 +150,10 @@ final class ServedStatement implements Runnable {
     private Message callCoordinator(MessageType type, Object... values) {
         Blocking.checkInterrupted();
         Message.of(type, values).writeMessage(writer);
-        return takeMessage();
+        return readMessage();
     }
 
-    private Message takeMessage() {
-        try {
-            return received.take();
-        } catch (InterruptedException e) {
-            throw Blocking.toCanceled(e);
-        }
+    private Message readMessage() {
+        return Message.readMessage(reader, _ -> {});
     }
 }

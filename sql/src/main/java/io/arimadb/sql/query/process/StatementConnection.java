@@ -22,6 +22,8 @@ final class StatementConnection {
     /** The JDK copies a transfer into a direct buffer of its size, which each thread then keeps. */
     private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
+    private static final long CANCELLATION_INTERVAL_MILLIS = 20;
+
     final MessageReader reader = new MessageReader(new Input());
     final MessageWriter writer = new MessageWriter(new Output());
 
@@ -38,8 +40,12 @@ final class StatementConnection {
         }
     }
 
-    /** Ends the statement, and returns whether the process closed its end within {@code timeout}. Ignores interrupts. */
-    boolean closeConnection(Duration timeout) {
+    /**
+     * Ends the statement, and returns whether the process closed its end within {@code timeout}. Ignores interrupts.
+     *
+     * @param cancellation is repeated while the process is silent, since the first could arrive before the statement
+     */
+    boolean closeConnection(Duration timeout, Runnable cancellation) {
         boolean isInterrupted = false;
         long startNanos = System.nanoTime();
         try (channel;
@@ -47,13 +53,13 @@ final class StatementConnection {
             channel.shutdownOutput();
             key.interestOps(SelectionKey.OP_READ);
             for (ByteBuffer discarded = ByteBuffer.allocate(4096); channel.read(discarded.clear()) >= 0; ) {
-                long remainingMillis =
-                        timeout.minusNanos(System.nanoTime() - startNanos).toMillis();
-                if (remainingMillis <= 0) {
+                if (System.nanoTime() - startNanos > timeout.toNanos()) {
                     return false;
                 }
                 isInterrupted |= Thread.interrupted();
-                selector.select(_ -> {}, remainingMillis);
+                if (selector.select(_ -> {}, CANCELLATION_INTERVAL_MILLIS) == 0) {
+                    cancellation.run();
+                }
             }
         } catch (IOException _) {
             // A reset also shows that the other end is closed.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the Java values of all SQL types without loss, each after a byte that names its class. */
 final class ValueCodec {
-    private static final int MAX_PAGE_ROW_COUNT = 2048;
+
     private static final int TARGET_PAGE_BYTES = 256 << 10;
     private static final int MAX_ROW_BYTES = 2 * SqlLimits.MAX_MESSAGE_BYTES;
 
@@ -32,7 +32,7 @@ final class ValueCodec {
     static List<List<@Nullable Object>> collectPage(BooleanSupplier hasRow, Supplier<List<@Nullable Object>> nextRow) {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         long pageBytes = 0;
-        while (rows.size() < MAX_PAGE_ROW_COUNT && pageBytes < TARGET_PAGE_BYTES && hasRow.getAsBoolean()) {
+        while (pageBytes < TARGET_PAGE_BYTES && hasRow.getAsBoolean()) {
             rows.add(nextRow.get());
             long rowBytes = estimateBytes(rows.getLast());
             SqlLimits.checkLimit("the byte size of a row", rowBytes, MAX_ROW_BYTES);
