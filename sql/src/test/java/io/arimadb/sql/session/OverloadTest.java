@@ -103,6 +103,9 @@ class OverloadTest extends SqlTestBase {
         execute("SELECT * FROM arima_fit('t', 'value', '(1,0,0)')");
         String sql = "SELECT count(*) FROM arima_fits WHERE source_table = 't' AND ";
         assertThat(queryRows(sql + "status = 'running'")).containsExactly("0");
+        assertThat(queryRows(sql + "status = 'complete' AND status = 'failed'")).containsExactly("0");
+        assertThat(queryRows(sql + "status = NULL")).containsExactly("0");
+        assertSqlError("42883", () -> execute(sql + "status = 1"));
         assertThat(queryRows(sql + "(status = 'running' OR status = 'complete')"))
                 .isEqualTo(queryRows(sql + "status = 'complete'"))
                 .doesNotContain("0");

@@ -49,12 +49,25 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
      * query. In a join they stay, to reject the rows that an outer join pads with NULLs.
      */
     KeyCondition extractCondition(ResultColumn column) {
+        return new KeyCondition(column.type(), extractComparisons(column, _ -> true));
+    }
+
+    /** As {@link #extractCondition}, for the constants that {@code column} must equal. */
+    List<Constant> extractRequiredValues(ResultColumn column) {
+        return extractComparisons(column, comparison -> comparison.operator() == ComparisonOperator.EQUAL).stream()
+                .map(Comparison::operand)
+                .toList();
+    }
+
+    private List<Comparison> extractComparisons(ResultColumn column, Predicate<Comparison> isSupported) {
         List<Comparison> comparisons = new ArrayList<>();
         List<Node> remaining = new ArrayList<>();
         for (Node conjunct : select.findNode("where_clause").stream()
                 .flatMap(SelectBlock::getConjuncts)
                 .toList()) {
-            List<Comparison> found = findComparisons(conjunct, column);
+            List<Comparison> found = findComparisons(conjunct, column).stream()
+                    .filter(isSupported)
+                    .toList();
             comparisons.addAll(found);
             if (found.isEmpty() || !isSingleTable()) {
                 remaining.add(conjunct);
@@ -65,18 +78,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
         } else {
             select.setField("where_clause", remaining.isEmpty() ? null : remaining.getFirst());
         }
-        return new KeyCondition(column.type(), comparisons);
-    }
-
-    /** Returns a constant that a WHERE condition requires {@code column} to equal. The condition stays in the query. */
-    Optional<Constant> findRequiredValue(ResultColumn column) {
-        return select.findNode("where_clause").stream()
-                .flatMap(SelectBlock::getConjuncts)
-                .filter(conjunct -> !conjunct.containsMatch(Node::isQuery))
-                .flatMap(conjunct -> findComparisons(conjunct, column).stream())
-                .filter(comparison -> comparison.operator() == ComparisonOperator.EQUAL)
-                .map(Comparison::operand)
-                .findFirst();
+        return comparisons;
     }
 
     /** Compiles {@code expression} if it has the same value for all rows of the statement. */

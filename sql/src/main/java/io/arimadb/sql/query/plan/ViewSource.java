@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.View;
@@ -8,21 +10,22 @@ import io.arimadb.storage.KeyRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A system view, with the conditions on its key columns by column index, and the required values of text keys. */
-record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<String, Constant> textKeys)
+record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<String, List<Constant>> textKeys)
         implements Source {
     static <T> Source create(View<T> view, SelectBlock block) {
         List<ResultColumn> columns = view.rowType().getColumns();
         Map<Integer, KeyCondition> conditions = new HashMap<>();
-        Map<String, Constant> textKeys = new HashMap<>();
+        Map<String, List<Constant>> textKeys = new HashMap<>();
         for (int index = 0; index < columns.size(); index++) {
             ResultColumn column = columns.get(index);
             if (!view.keyColumns().contains(column.name())) {
                 continue;
             }
             if (column.type() == PgType.TEXT) {
-                block.findRequiredValue(column).ifPresent(value -> textKeys.put(column.name(), value));
+                textKeys.put(column.name(), block.extractRequiredValues(column));
             } else {
                 conditions.put(index, block.extractCondition(column));
             }
@@ -41,13 +44,26 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<St
         conditions.forEach(
                 (index, condition) -> condition.evaluate(execution).forEach(range -> ranges.put(index, range)));
         Map<String, String> texts = new HashMap<>();
-        textKeys.forEach((name, value) -> {
-            if (value.evaluate(execution).object() instanceof String text) {
-                texts.put(name, text);
+        for (var entry : textKeys.entrySet()) {
+            for (Constant constant : entry.getValue()) {
+                String text = evaluateText(constant, execution);
+                if (text == null || !text.equals(texts.computeIfAbsent(entry.getKey(), _ -> text))) {
+                    return ScanSource.createEmpty(getColumns());
+                }
             }
-        });
+        }
         return ranges.size() == conditions.size()
                 ? view.toScanSource(execution.getScope(), ranges, texts)
                 : ScanSource.createEmpty(getColumns());
+    }
+
+    private static @Nullable String evaluateText(Constant constant, Execution execution) {
+        Value value = constant.evaluate(execution);
+        if (value.object() == null || value.object() instanceof String) {
+            return (String) value.object();
+        }
+        throw new ArimadbException(
+                ErrorCode.UNDEFINED_FUNCTION,
+                "operator does not exist: text = " + value.type().getSqlName());
     }
 }

@@ -17,11 +17,16 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Assigns statements to query processes. A process serves one user's open statements, so that its memory limit or its
- * end affects nobody else, and is free for anyone after the last of them. Users share a process only if none is free,
- * and either the pool is at its maximum size or a statement that reads no table would have to wait for a JVM to start. Thread-safe. See journal/query-processes.md.
+ * end affects nobody else, and is free for anyone after the last of them. Users share a process only if none is free
+ * and the pool is at its maximum size. Thread-safe. See journal/query-processes.md.
  */
 public final class QueryProcessPool implements AutoCloseable {
-    private static final int MIN_PROCESS_COUNT = 2;
+    /** One user can occupy two processes, and must not make the next user wait for a JVM to start. */
+    private static final int MIN_PROCESS_COUNT = 3;
+
+    /** A new coordinator needs its cores, so for this long it starts a process only when none is free. */
+    private static final Duration SPARE_DELAY = Duration.ofSeconds(10);
+
     private static final int MAX_PROCESS_COUNT = 16;
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(20);
 
@@ -47,7 +52,8 @@ public final class QueryProcessPool implements AutoCloseable {
     private final Set<String> restrictedUsers = new HashSet<>();
 
     private final BackgroundLoop monitor;
-    private int targetProcessCount = MIN_PROCESS_COUNT;
+    private final long creationNanos = System.nanoTime();
+    private int targetProcessCount = 1;
     private long lastFreeNanos = System.nanoTime();
     private boolean isClosed;
 
@@ -132,11 +138,10 @@ public final class QueryProcessPool implements AutoCloseable {
     synchronized Lease acquireProcess(String user, boolean readsTables) {
         long startNanos = System.nanoTime();
         while (!isClosed) {
-            boolean mayShare = !readsTables && System.nanoTime() - startNanos > GROWTH_DELAY.toNanos();
+
             Optional<Member> own = findOwnProcess(user, readsTables);
-            Optional<Member> chosen = own.isPresent()
-                    ? own.filter(member -> member.canStart(readsTables))
-                    : chooseProcess(user, mayShare);
+            Optional<Member> chosen =
+                    own.isPresent() ? own.filter(member -> member.canStart(readsTables)) : chooseProcess(user);
             if (chosen.isPresent()) {
                 Lease lease = new Lease(chosen.get(), user, readsTables);
                 chosen.get().leases.add(lease);
@@ -191,12 +196,12 @@ public final class QueryProcessPool implements AutoCloseable {
                 .findFirst();
     }
 
-    private Optional<Member> chooseProcess(String user, boolean mayShare) {
+    private Optional<Member> chooseProcess(String user) {
         List<Member> free = members.stream().filter(Member::isFree).toList();
         if (isRestricted(user)) {
             return free.stream().skip(1).findFirst();
         }
-        if (!free.isEmpty() || !(mayShare || isAtMaximum())) {
+        if (!free.isEmpty() || !isAtMaximum()) {
             return free.stream().findFirst();
         }
         return members.stream()
@@ -276,6 +281,9 @@ public final class QueryProcessPool implements AutoCloseable {
             lastFreeNanos = System.nanoTime();
         } else if (System.nanoTime() - lastFreeNanos > GROWTH_DELAY.toNanos()) {
             targetProcessCount = Math.clamp(members.size() + 1L, targetProcessCount, maxProcessCount);
+        }
+        if (System.nanoTime() - creationNanos > SPARE_DELAY.toNanos()) {
+            targetProcessCount = Math.max(targetProcessCount, MIN_PROCESS_COUNT);
         }
         return members.size() < targetProcessCount;
     }

@@ -43,6 +43,7 @@ final class ValueCodec {
 
     private static long estimateBytes(@Nullable Object value) {
         return switch (value) {
+            case Number _ -> Long.BYTES;
             case String text -> text.length() + Integer.BYTES;
             case byte[] bytes -> bytes.length + Integer.BYTES;
             case List<?> elements -> {

@@ -2,9 +2,12 @@ package io.arimadb.sql.query.relation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.storage.KeyRange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -32,7 +35,7 @@ public record View<T>(
     /**
      * Returns the rows whose bigint key columns, given by index, lie in {@code ranges}.
      *
-     * @param textKeys values of text key columns by name; the result may also have rows with other values
+     * @param textKeys the required values of text key columns, by name
      */
     public ScanSource toScanSource(StatementScope scope, Map<Integer, KeyRange> ranges, Map<String, String> textKeys) {
         Map<String, Object> keys = new HashMap<>(textKeys);
@@ -44,7 +47,10 @@ public record View<T>(
         Predicate<T> isInRanges = row -> ranges.entrySet().stream()
                 .allMatch(entry ->
                         entry.getValue().contains((Long) requireNonNull(rowType.getValue(row, entry.getKey()))));
+        List<String> names = Lists.transform(rowType.getColumns(), ResultColumn::name);
+        Predicate<T> hasTextKeys = row -> textKeys.entrySet().stream()
+                .allMatch(entry -> entry.getValue().equals(rowType.getValue(row, names.indexOf(entry.getKey()))));
         return rowType.toScanSource(
-                ESTIMATED_ROW_COUNT, () -> reader.apply(scope, keys).filter(isInRanges));
+                ESTIMATED_ROW_COUNT, () -> reader.apply(scope, keys).filter(isInRanges.and(hasTextKeys)));
     }
 }
