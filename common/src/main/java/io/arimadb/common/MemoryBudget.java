@@ -2,7 +2,6 @@ package io.arimadb.common;
 
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +24,7 @@ public final class MemoryBudget {
     private final long capacityBytes;
     private final Lock lock = new ReentrantLock();
     private final Condition released = lock.newCondition();
-    private final Map<String, Long> bytesByUser = new HashMap<>();
+    private final Map<String, Long> bytesByUser = new ConcurrentHashMap<>();
     private final AtomicLong reservedBytes = new AtomicLong();
     private final Set<Reservation> waiters = ConcurrentHashMap.newKeySet();
 
@@ -44,6 +43,15 @@ public final class MemoryBudget {
 
     public long getReservedBytes() {
         return reservedBytes.get();
+    }
+
+    public long getUserBytes(String user) {
+        return bytesByUser.getOrDefault(user, 0L);
+    }
+
+    /** Returns the most that {@code user} can hold now. */
+    public long getShareBytes(String user) {
+        return (capacityBytes - reservedBytes.get() + getUserBytes(user)) / 3 * 2;
     }
 
     public int getWaitingCount() {
@@ -98,7 +106,7 @@ public final class MemoryBudget {
                 requestedBytes = byteCount;
                 timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
                 deadlineNanos = System.nanoTime() + timeoutNanos;
-                while (!resizeWithin(byteCount, getShareBytes())) {
+                while (!resizeWithin(byteCount, getShareBytes(user))) {
                     long remainingNanos = deadlineNanos - System.nanoTime();
                     if (byteCount > getMaxShareBytes() || remainingNanos <= 0) {
                         throw createRefusal(byteCount);
@@ -121,7 +129,7 @@ public final class MemoryBudget {
         public boolean tryResize(long byteCount) {
             lock.lock();
             try {
-                return resizeWithin(byteCount, getShareBytes() / 2);
+                return resizeWithin(byteCount, getShareBytes(user) / 2);
             } finally {
                 lock.unlock();
             }
@@ -134,22 +142,14 @@ public final class MemoryBudget {
             }
         }
 
-        private long getUserBytes() {
-            return bytesByUser.getOrDefault(user, 0L);
-        }
-
-        private long getShareBytes() {
-            return (capacityBytes - reservedBytes.get() + getUserBytes()) / 3 * 2;
-        }
-
         private boolean resizeWithin(long byteCount, long maxUserBytes) {
             long addedBytes = byteCount - heldBytes;
-            if (addedBytes > 0 && addedBytes > maxUserBytes - getUserBytes()) {
+            if (addedBytes > 0 && addedBytes > maxUserBytes - getUserBytes(user)) {
                 return false;
             }
             heldBytes = byteCount;
             reservedBytes.addAndGet(addedBytes);
-            bytesByUser.put(user, getUserBytes() + addedBytes);
+            bytesByUser.put(user, getUserBytes(user) + addedBytes);
             bytesByUser.remove(user, 0L);
             if (addedBytes < 0) {
                 waiters.forEach(waiter -> waiter.observeRelease(this, -addedBytes));
@@ -174,8 +174,8 @@ public final class MemoryBudget {
                                     purpose,
                                     Math.ceilDiv(byteCount, MIB),
                                     user,
-                                    getUserBytes() / MIB,
-                                    getShareBytes() / MIB,
+                                    getUserBytes(user) / MIB,
+                                    getShareBytes(user) / MIB,
                                     capacityBytes / MIB,
                                     canFit
                                             ? "end open transactions and cursors, or retry later"

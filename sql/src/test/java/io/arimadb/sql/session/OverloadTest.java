@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.User;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
@@ -35,7 +36,14 @@ class OverloadTest extends SqlTestBase {
     void checkThatAllMemoryIsReleased() throws SQLException {
         analyst.close();
         connection.close();
-        await().atMost(TIMEOUT).until(() -> budget.getReservedBytes() == 0);
+        await().atMost(TIMEOUT)
+                .until(() -> budget.getUserBytes(USER) == 0 && budget.getUserBytes(User.FIRST_ADMINISTRATOR) == 0);
+    }
+
+    /** Series that earlier tests left in the cache hold a part of the budget. */
+    private MemoryBudget.Reservation fillShare() {
+        return budget.reserveBytes(
+                USER, "a test", budget.getShareBytes(USER) - budget.getUserBytes(USER), Duration.ZERO);
     }
 
     @Test
@@ -45,7 +53,7 @@ class OverloadTest extends SqlTestBase {
                 .mapToObj(key -> "(" + key + ")")
                 .collect(joining(",", "INSERT INTO t VALUES ", ""));
         FutureTask<Integer> queued = new FutureTask<>(() -> execute(analyst, insert));
-        try (var _ = budget.reserveBytes(USER, "a test", budget.getMaxShareBytes(), TIMEOUT)) {
+        try (var _ = fillShare()) {
             execute(analyst, "SET statement_timeout = 100");
             assertSqlError("57014", () -> execute(analyst, insert));
             execute(analyst, "RESET statement_timeout");
@@ -60,9 +68,8 @@ class OverloadTest extends SqlTestBase {
     void cursorPastTheShareIsRefusedWithTheLimit() throws SQLException {
         execute("SELECT arima_generate('t', 100000)");
         execute(analyst, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY ts; FETCH 1 FROM c");
-        assertThat(budget.getReservedBytes()).isPositive();
-        try (var _ =
-                budget.reserveBytes(USER, "a test", budget.getMaxShareBytes() - budget.getReservedBytes(), TIMEOUT)) {
+        assertThat(budget.getUserBytes(USER)).isPositive();
+        try (var _ = fillShare()) {
             assertSqlError("53200", () -> execute(analyst, "DECLARE d CURSOR FOR SELECT * FROM t ORDER BY ts"))
                     .hasMessageContainingAll("a table scan", USER, "memory budget");
             assertThat(queryRows("SELECT count(DISTINCT ts) FROM t")).containsExactly("100000");
