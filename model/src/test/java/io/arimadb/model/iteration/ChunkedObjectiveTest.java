@@ -310,6 +310,19 @@ class ChunkedObjectiveTest {
         assertThat(groups.getFirst().skippedCount() > 0).isEqualTo(skipsChunks);
     }
 
+    /** One state for each chunk would take 375 MiB. */
+    @Test
+    void periodFarLongerThanTheChunksMatchesTheSequentialObjective() {
+        double[] values = generateNoise(20_000);
+        Order order = Order.parse("(0,0,0)(0,0,1)[4096]");
+        double[] coefficients = {0.5};
+        assertClose(
+                new ChunkedObjective(LocalSeries.of(values, 4000), order, FitOptions.DEFAULT, PassListener.NONE)
+                        .evaluate(coefficients, HESSIAN),
+                evaluateSequentially(values, order, coefficients),
+                1e-12);
+    }
+
     @Test
     void detectsThatAChunkWasHandedAnotherState() {
         List<ChunkValues> chunks = Collections.nCopies(1000, ChunkValues.copyOf(generateNoise(1000)));

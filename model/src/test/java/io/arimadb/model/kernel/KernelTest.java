@@ -30,8 +30,12 @@ class KernelTest {
             "(0,0,0); (3,1,0); (2,1,2); (0,2,6); (12,0,1); (14,1,17); (2,0,1)(1,0,1)[3](0,1,1)[21]; (0,1,2)(2,0,2)[2]");
     private static final int[] EDGE_ROW_COUNTS = {1, 127, 160, 1023, 1024, 1031, 8191, 8192, 8201};
 
-    @Property(seed = "1", tries = 100)
-    void vectorKernelsMatchScalarTwinBitForBit(@ForAll long seed, @ForAll Precision precision) {
+    @Property(seed = "1", tries = 60)
+    void vectorKernelsMatchScalarTwinBitForBit(@ForAll long seed) {
+        Stream.of(Precision.values()).forEach(precision -> assertKernelsMatch(seed, precision));
+    }
+
+    private static void assertKernelsMatch(long seed, Precision precision) {
         Random random = new Random(seed);
         ChunkValues chunk = createChunk(random, EDGE_ROW_COUNTS[random.nextInt(EDGE_ROW_COUNTS.length)]);
         List<TaskInput> inputs = List.of(createInput(random, ORDERS.get(random.nextInt(ORDERS.size())), precision));

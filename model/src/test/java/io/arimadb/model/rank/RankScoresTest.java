@@ -6,6 +6,7 @@ import static io.arimadb.model.TestSeries.rescaleValues;
 import static io.arimadb.model.TestSeries.simulateAr1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.arimadb.model.FittedModel;
@@ -71,6 +72,15 @@ class RankScoresTest {
     }
 
     @Test
+    void scoreDifferencesAcrossDifferencingOrdersDoNotDependOnUnits() {
+        double[] values = simulateAr1(5000, 2);
+
+        assertThat(computeDifferencingCost(rescaleValues(values, 1e6, 0)))
+                .isPositive()
+                .isCloseTo(computeDifferencingCost(values), within(1e-6));
+    }
+
+    @Test
     void maRootWhoseTransientOutlastsTheRowsCostsTwiceTheLogOfTheirCount() {
         assertThat(scoreMa1(-0.997, 1000)).isEqualTo(scoreMa1(0.5, 1000));
         assertThat(scoreMa1(-0.999, 1000) - scoreMa1(0.5, 1000)).isCloseTo(2 * Math.log(1000), withinPercentage(1e-9));
@@ -93,6 +103,14 @@ class RankScoresTest {
         Fit storedFit = new Fit(fits.getFirst().model(), new RankScores(Map.of()));
 
         assertThat(rankOrders(List.of(storedFit, fits.getLast()))).endsWith(Order.of(1, 0, 0));
+    }
+
+    /** Returns the score of (1,1,0) minus that of (1,0,0), on their common rows. */
+    private static double computeDifferencingCost(double[] values) {
+        List<Double> scores = fitOrders(values, "(1,0,0); (1,1,0)").stream()
+                .map(fit -> requireNonNull(fit.scores().scoresByStartRow().get(2)))
+                .toList();
+        return scores.getLast() - scores.getFirst();
     }
 
     private static double scoreMa1(double ma, long rowCount) {

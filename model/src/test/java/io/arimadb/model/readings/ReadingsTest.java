@@ -18,6 +18,7 @@ class ReadingsTest {
         Readings.Series series = toSeries(IRREGULAR, OnDuplicate.MAX, OnGap.IGNORE);
         assertThat(series.values()).containsExactly(1, 6, 9, 7, 5);
         assertThat(series.gapCount()).isEqualTo(2);
+        assertThat(series.keys()).containsExactly(10, 20, 50, 60, 80);
         assertThat(series.plan().grid().getKeyAfter(80, 1)).isEqualTo(90);
     }
 
@@ -41,6 +42,8 @@ class ReadingsTest {
     @Test
     void monthsOfUnequalLengthAreNotGaps() {
         var monthly = new Readings(new long[] {0, 31, 59, 90, 151}, new double[] {1, 2, 3, 4, 6}, 5);
+        assertThat(toSeries(monthly, OnDuplicate.ERROR, OnGap.INTERPOLATE).values())
+                .containsExactly(1, 2, 3, 4, 5, 6);
         var options = new RowOptions(0, 151, OnDuplicate.ERROR, OnGap.INTERPOLATE);
         var columns = new SeriesColumns(SeriesColumns.KeyType.DATE, Long::toString, List.of());
         assertThat(monthly.toSeries(options, columns).values()).containsExactly(1, 2, 3, 4, 5, 6);

@@ -40,10 +40,9 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
                 continue;
             }
             Rows rows = Rows.applyChanges(changes);
-            Readings.Series series = search.spec().selectSeries(rows);
             Optional<String> difference = fits.stream()
                     .filter(_ -> reference.sharesEstimator())
-                    .flatMap(fit -> compareWithSequentialFit(fit, series).stream())
+                    .flatMap(fit -> compareWithSequentialFit(fit, rows).stream())
                     .findFirst();
             if (difference.isEmpty()) {
                 difference = compareBits(reference.runSearch(rows, search.spec()));
@@ -80,13 +79,17 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
     }
 
     /** Returns a description of the difference. A fit may fail only where the sequential fit does. */
-    private Optional<String> compareWithSequentialFit(ObservedFit fit, Readings.Series series) {
+    private Optional<String> compareWithSequentialFit(ObservedFit fit, Rows rows) {
+        Order order = Order.parse(fit.model());
+        Readings.Series series;
         FittedModel model;
         try {
-            model = Estimator.fitSequential(
-                    MemorySegment.ofArray(series.values()),
-                    Order.parse(fit.model()),
-                    search.spec().getFitOptions());
+            series = search.spec().selectSeries(rows, order);
+            model = series.plan()
+                    .adjustRowCount(Estimator.fitSequential(
+                            MemorySegment.ofArray(series.values()),
+                            order,
+                            search.spec().getFitOptions()));
         } catch (ArimadbException e) {
             return fit.isComplete()
                     ? Optional.of("%s exists, but %s".formatted(fit, e.getMessage()))

@@ -1,27 +1,37 @@
 package io.arimadb.testing.history;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.RowOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments of a search, other than its table.
  *
  * @param firstKey {@code time_from}, or 0 to omit it
+ * @param onGap null to omit it
  * @param seeded false to start from zero coefficients and states, which takes many more passes
  */
-record SearchSpec(String orders, int chunkRows, long firstKey, OnGap onGap, boolean seeded) {
+record SearchSpec(
+        String orders,
+        int chunkRows,
+        long firstKey,
+        @Nullable OnGap onGap,
+        boolean seeded) {
     String formatSubmission(String table, String requestId) {
-        return "SELECT * FROM arima_submit('%s', 'value', '%s', request_id => '%s', chunk_rows => %d, on_gap => '%s'%s%s)"
+        return "SELECT * FROM arima_submit('%s', 'value', '%s', request_id => '%s', chunk_rows => %d%s%s%s)"
                 .formatted(
                         table,
                         orders,
                         requestId,
                         chunkRows,
-                        Ascii.toLowerCase(onGap.name()),
+                        onGap == null ? "" : ", on_gap => '" + Ascii.toLowerCase(onGap.name()) + "'",
                         firstKey == 0 ? "" : ", time_from => " + firstKey,
                         seeded ? "" : ", initial_values => 'zero', seed_states => false");
     }
@@ -30,8 +40,10 @@ record SearchSpec(String orders, int chunkRows, long firstKey, OnGap onGap, bool
         return seeded ? FitOptions.DEFAULT : FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO);
     }
 
-    Readings.Series selectSeries(Rows rows) {
+    /** Throws {@code INVALID_SERIES} where the fit of {@code order} must fail. */
+    Readings.Series selectSeries(Rows rows, Order order) {
+        OnGap resolved = requireNonNullElse(onGap, order.isSeasonal() ? OnGap.ERROR : OnGap.BRIDGE);
         return rows.toReadings(firstKey)
-                .toSeries(new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, onGap), Long::toString);
+                .toSeries(new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved), Long::toString);
     }
 }

@@ -70,7 +70,11 @@ public final class WorkloadTable {
                 ORDER_LISTS.get(random.nextInt(ORDER_LISTS.size())),
                 initialRowCount / (random.nextInt(3) == 0 ? 200 : 16),
                 random.nextInt(6) == 0 ? random.nextInt(initialRowCount / 4) : 0,
-                random.nextInt(5) == 0 ? OnGap.INTERPOLATE : OnGap.IGNORE,
+                switch (random.nextInt(5)) {
+                    case 0 -> OnGap.INTERPOLATE;
+                    case 1 -> null;
+                    default -> OnGap.IGNORE;
+                },
                 random.nextInt(3) != 0);
     }
 

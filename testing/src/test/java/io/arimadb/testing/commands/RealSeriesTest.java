@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Splitter;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.arimadb.testing.ProcessCluster;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -96,11 +98,15 @@ class RealSeriesTest {
         assertThat(queryText("SELECT status, row_count, gap_count" + storedFit)).isEqualTo("complete|121296|27");
         assertThat(queryText("SELECT row_count FROM arima_residuals(" + fitId + ", 'aep_residuals')"))
                 .isEqualTo("121269");
-        // The first 24 rows are differenced away, and the next 2 serve only as lags. The fit's own residuals include
-        // the errors of its interpolation.
-        assertThat(Double.parseDouble(
-                        queryText("SELECT sum(residual * residual) / (count(*) - 26) FROM aep_residuals")))
-                .isCloseTo(Double.parseDouble(queryText("SELECT residual_variance" + storedFit)), withinPercentage(1));
+        DailyModel model = new DailyModel(
+                queryNumber("SELECT ar_params[1]" + storedFit),
+                queryNumber("SELECT ar_params[2]" + storedFit),
+                queryNumber("SELECT seasonal_ma_params[1]" + storedFit));
+        double[] readings = readHourlyMeans(121_296);
+        assertThat(queryNumber("SELECT residual_variance" + storedFit))
+                .isCloseTo(model.computeInterpolatedVariance(readings), withinPercentage(1e-6));
+        assertThat(queryNumber("SELECT sum(residual * residual) FROM aep_residuals"))
+                .isCloseTo(model.computeFilteredSumOfSquares(readings), withinPercentage(1e-6));
     }
 
     @Test
@@ -124,6 +130,19 @@ class RealSeriesTest {
                 .isBetween(35_000.0, 42_000.0);
     }
 
+    /** Returns the mean of each hour's rows, and NaN for an hour without any. */
+    private static double[] readHourlyMeans(int hourCount) {
+        List<List<String>> rows =
+                queryText("""
+                        SELECT extract(epoch FROM "Datetime")::bigint / 3600, avg("AEP_MW")
+                        FROM "AEP_hourly" GROUP BY 1 ORDER BY 1""").lines().map(Splitter.on('|')::splitToList).toList();
+        int firstHour = Integer.parseInt(rows.getFirst().getFirst());
+        double[] means = new double[hourCount];
+        Arrays.fill(means, Double.NaN);
+        rows.forEach(row -> means[Integer.parseInt(row.getFirst()) - firstHour] = Double.parseDouble(row.getLast()));
+        return means;
+    }
+
     private static List<Double> getEstimates(JsonObject fit) {
         List<JsonElement> estimates =
                 new ArrayList<>(fit.getAsJsonArray("ar_params").asList());
@@ -137,6 +156,10 @@ class RealSeriesTest {
         Path file = DATA_DIRECTORY.resolve(name + ".csv");
         assumeTrue(Files.exists(file), file + " is absent");
         return file;
+    }
+
+    private static double queryNumber(String sql) {
+        return Double.parseDouble(queryText(sql));
     }
 
     private static String queryText(String sql) {

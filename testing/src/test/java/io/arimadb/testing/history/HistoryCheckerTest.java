@@ -266,9 +266,10 @@ class HistoryCheckerTest {
     }
 
     private static ObservedFit fitRows(Rows rows, MergeFault fault) {
+        Order order = Order.parse(SPEC.orders());
         FittedModel model = Estimator.fit(
-                new FaultySeries(SPEC.selectSeries(rows).values(), CHUNK_COUNT, fault),
-                Order.parse(SPEC.orders()),
+                new FaultySeries(SPEC.selectSeries(rows, order).values(), CHUNK_COUNT, fault),
+                order,
                 SPEC.getFitOptions(),
                 FitListener.NONE);
         Map<String, List<Double>> columns = new HashMap<>();

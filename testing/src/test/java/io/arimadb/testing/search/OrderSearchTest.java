@@ -97,6 +97,14 @@ class OrderSearchTest {
 
             fit.assertMatchesSequentialFit(values, FitOptions.DEFAULT);
             assertThat(fit.bytesRedistributed()).isBetween(1L, coldBytes / 100);
+
+            // With no default search in between, one search rebuilds both its own chunks and the canonical tile.
+            values[25_599] -= 20;
+            session.execute("BEGIN; DELETE FROM %s WHERE ts = 25599; INSERT INTO %s VALUES (25599, " + values[25_599]
+                    + "); COMMIT");
+            session.runSearch("(2,1,2)", "chunk_rows => 256")
+                    .getFirst()
+                    .assertMatchesSequentialFit(values, FitOptions.DEFAULT);
         }
     }
 
