@@ -40,7 +40,7 @@ public final class HistoryChecker {
             for (Event.Submission search : table.getEvents(Event.Submission.class)) {
                 List<ObservedFit> fits = new PollChecker(table, search, violations::add).checkPolls();
                 modelCount += fits.stream().filter(ObservedFit::isComplete).count();
-                slowChecks.add(() -> new ModelChecker(search, fits)
+                slowChecks.add(() -> new ModelChecker(search, fits, table.getEvents(Event.Pass.class))
                         .checkModels(commitTimes, reference)
                         .ifPresent(violations::add));
             }

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * Checks that one snapshot, among those that real-time order allows, explains all fits of a search: within the tolerance
  * of the sequential fit, and bit for bit by a run without faults.
  */
-record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
+record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.Pass> passes) {
     private static final double MAX_RELATIVE_ERROR = 1e-6;
 
     Optional<Violation> checkModels(CommitTimes commitTimes, Reference reference) {
@@ -47,7 +47,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
             if (difference.isEmpty()) {
                 difference = compareBits(reference.runSearch(rows, search.spec()));
                 if (difference.isEmpty()) {
-                    return Optional.empty();
+                    return reference.sharesEstimator() ? checkBridgedPasses(rows) : Optional.empty();
                 }
                 violation = Violation.Kind.NONDETERMINISTIC_MODEL.createViolation("%s; %s", difference.get(), search);
             } else if (violation.kind() == Violation.Kind.WRONG_MODEL) {
@@ -56,6 +56,24 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits) {
             }
         }
         return Optional.of(violation);
+    }
+
+    private Optional<Violation> checkBridgedPasses(Rows rows) {
+        for (ObservedFit fit : fits) {
+            if (search.spec().bridgesGaps(fit)) {
+                int rowCount = search.spec()
+                        .selectSeries(rows, Order.parse(fit.model()))
+                        .values()
+                        .length;
+                for (Event.Pass pass : passes) {
+                    if (pass.fitId() == fit.fitId() && pass.rowCount() != rowCount) {
+                        return Optional.of(Violation.Kind.WRONG_PASS.createViolation(
+                                "%s has %d rows with its bridges, but %s", fit, rowCount, pass));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Rejects most snapshots without building their rows. */

@@ -62,11 +62,12 @@ record PollChecker(History table, Event.Submission search, Consumer<Violation> r
         }
     }
 
+    /** {@link ModelChecker} checks the rows of a fit that bridges gaps, since they depend on the snapshot. */
     private void checkPasses(ObservedFit fit) {
         for (Event.Pass pass : table.getEvents(Event.Pass.class)) {
             if (pass.fitId() == fit.fitId()
                     && (pass.chunkCount() != fit.getCount("chunk_count")
-                            || pass.rowCount() != fit.getCount("row_count"))) {
+                            || (!search.spec().bridgesGaps(fit) && pass.rowCount() != fit.getCount("row_count")))) {
                 reporter.accept(Violation.Kind.WRONG_PASS.createViolation(
                         "%s has %d chunks and %d rows, but %s",
                         fit, fit.getCount("chunk_count"), fit.getCount("row_count"), pass));

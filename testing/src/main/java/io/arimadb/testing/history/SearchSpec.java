@@ -36,6 +36,11 @@ record SearchSpec(
                         seeded ? "" : ", initial_values => 'zero', seed_states => false");
     }
 
+    /** Returns whether the passes of {@code fit} also read rows that bridge gaps, which its row count omits. */
+    boolean bridgesGaps(ObservedFit fit) {
+        return onGap == null && fit.getCount("gap_count") > 0;
+    }
+
     FitOptions getFitOptions() {
         return seeded ? FitOptions.DEFAULT : FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO);
     }

@@ -10,6 +10,7 @@ import io.arimadb.model.FitListener;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.history.FaultySeries.MergeFault;
 import io.arimadb.testing.history.Violation.Kind;
 import java.util.ArrayList;
@@ -31,13 +32,13 @@ class HistoryCheckerTest {
     private static final long SEARCH_ID = 1;
     private static final long FIT_ID = 2;
     private static final int CHUNK_COUNT = 40;
-    private static final SearchSpec SPEC = new SearchSpec("(2,1,1)", 100, 0, OnGap.IGNORE, false);
     private static final Interval BEFORE_SUBMISSION = new Interval(10, 20);
     private static final Interval SUBMISSION = new Interval(30, 40);
     private static final Interval AFTER_SUBMISSION = new Interval(50, 60);
     private static final Interval FIRST_READ = new Interval(70, 80);
     private static final Interval SECOND_READ = new Interval(90, 100);
 
+    private SearchSpec spec = new SearchSpec("(2,1,1)", 100, 0, OnGap.IGNORE, false);
     private final Change load =
             new WorkloadTable(TABLE, 4000, new SplittableRandom(1)).createInitialChange(new SplittableRandom(2));
     private final Change correction = new Change(
@@ -79,6 +80,20 @@ class HistoryCheckerTest {
     void detectsPassWithMissingChunk() {
         addSearch(fitChanges(load));
         events.add(new Event.Pass(TABLE, FIT_ID, CHUNK_COUNT - 1, 3900));
+        assertThat(findViolations()).containsExactly(Kind.WRONG_PASS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3997, 3999, 4001})
+    void detectsPassThatMiscountsBridgedRows(int wrongRowCount) {
+        spec = new SearchSpec(spec.orders(), spec.chunkRows(), 0, null, false);
+        Change deletion =
+                new Change(2, Change.Kind.DELETE, 500, ImmutableDoubleArray.of(Double.NaN, Double.NaN, Double.NaN));
+        addWrite(BEFORE_SUBMISSION, deletion, Outcome.ACKNOWLEDGED);
+        addSearch(fitChanges(load, deletion));
+        events.add(new Event.Pass(TABLE, FIT_ID, CHUNK_COUNT, 4000));
+        assertThat(findViolations()).isEmpty();
+        events.add(new Event.Pass(TABLE, FIT_ID, CHUNK_COUNT, wrongRowCount));
         assertThat(findViolations()).containsExactly(Kind.WRONG_PASS);
     }
 
@@ -146,7 +161,7 @@ class HistoryCheckerTest {
     @Test
     void detectsSecondSearchWithSameRequestId() {
         addSearch(fitChanges(load));
-        addPoll(AFTER_SUBMISSION, new ObservedFit(SEARCH_ID + 1, FIT_ID + 1, SPEC.orders(), "running", null, Map.of()));
+        addPoll(AFTER_SUBMISSION, new ObservedFit(SEARCH_ID + 1, FIT_ID + 1, spec.orders(), "running", null, Map.of()));
         assertThat(findViolations()).containsExactly(Kind.DUPLICATE_SEARCH);
     }
 
@@ -253,7 +268,7 @@ class HistoryCheckerTest {
     }
 
     private void addSearch(ObservedFit fit) {
-        events.add(new Event.Submission(TABLE, SUBMISSION, REQUEST_ID, SEARCH_ID, SPEC));
+        events.add(new Event.Submission(TABLE, SUBMISSION, REQUEST_ID, SEARCH_ID, spec));
         addPoll(FIRST_READ, fit);
     }
 
@@ -261,17 +276,19 @@ class HistoryCheckerTest {
         events.add(new Event.Poll(TABLE, interval, REQUEST_ID, List.of(fits)));
     }
 
-    private static ObservedFit fitChanges(Change... changes) {
+    private ObservedFit fitChanges(Change... changes) {
         return fitRows(Rows.applyChanges(List.of(changes)), MergeFault.NONE);
     }
 
-    private static ObservedFit fitRows(Rows rows, MergeFault fault) {
-        Order order = Order.parse(SPEC.orders());
-        FittedModel model = Estimator.fit(
-                new FaultySeries(SPEC.selectSeries(rows, order).values(), CHUNK_COUNT, fault),
-                order,
-                SPEC.getFitOptions(),
-                FitListener.NONE);
+    private ObservedFit fitRows(Rows rows, MergeFault fault) {
+        Order order = Order.parse(spec.orders());
+        Readings.Series series = spec.selectSeries(rows, order);
+        FittedModel model = series.plan()
+                .adjustRowCount(Estimator.fit(
+                        new FaultySeries(series.values(), CHUNK_COUNT, fault),
+                        order,
+                        spec.getFitOptions(),
+                        FitListener.NONE));
         Map<String, List<Double>> columns = new HashMap<>();
         ObservedFit.REQUIRED_COLUMNS.forEach(name -> columns.put(name, List.of(0.0)));
         columns.put("ar_params", Doubles.asList(model.getArCoefficients(0)));
@@ -279,11 +296,12 @@ class HistoryCheckerTest {
         columns.put("residual_variance", List.of(model.getResidualVariance()));
         columns.put("log_likelihood", List.of(model.getLogLikelihood()));
         columns.put("row_count", List.of((double) model.rowCount()));
+        columns.put("gap_count", List.of((double) series.gapCount()));
         columns.put("chunk_count", List.of((double) CHUNK_COUNT));
         return createFit("complete", columns);
     }
 
-    private static ObservedFit createFit(String status, Map<String, List<Double>> columns) {
-        return new ObservedFit(SEARCH_ID, FIT_ID, SPEC.orders(), status, null, columns);
+    private ObservedFit createFit(String status, Map<String, List<Double>> columns) {
+        return new ObservedFit(SEARCH_ID, FIT_ID, spec.orders(), status, null, columns);
     }
 }
