@@ -88,4 +88,4 @@ these corrections.
 A `FROM` list of 20,000 tables ended the process with a segmentation fault in DuckDB's parser. A name with 20,000
 qualifiers and a chain of 15,000 unions did not return either. Token-level limits now refuse these before parsing, and
 session threads have 32 MiB of stack. Macros expand exponentially when nested (16 nested `nullif` calls took 10 s), so
-the depth of catalog macros is limited to 8, and the text of a translated expression to 2 MiB. These limits cover the cases that were tried; DuckDB still shares the coordinator's process.
+the depth of catalog macros is limited to 8, and the text of a translated expression to 2 MiB. These limits cover the cases that were tried; [query-processes.md](query-processes.md) covers the rest.
