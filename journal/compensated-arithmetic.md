@@ -47,6 +47,23 @@ start, (4,2,5) on 5.6e5 rows of white noise and (0,0,4) on 7,787 twice-integrate
 from zero now repeats its whole path in compensated arithmetic. Other starts continue: either they are next to their minimum,
 or they run on the canonical tiles, whose rounding is the same for every fit.
 
+## False alarms on twice-differenced load
+
+On 6e7 feeder rows, (5,2,3) has MA roots at `1 - r` = 1.8e-6 and near 0.018. The estimate put the error at 4e4 times the step
+tolerance, while the step that the rows gave from the summary's minimum was 0.004 times that tolerance. The estimate treats the
+errors of the sums as independent, but those of the MA gradient are lags of one slow signal. Three changes:
+
+| Change | Effect |
+|---|---|
+| Boundary tolerances grow with the transient gain of the MA roots | (2,2,3), (5,2,2) and (5,2,3) lose 1, 1 and 2 passes that only measured rounding noise |
+| A first step below a tenth of the tolerance confirms an exact start | (5,2,3) loses its 2 compensated passes; all of `(2..5,2,2..3)` take 2 passes |
+| Compensated evaluations take the summary's Hessian | (3,1,2) on 1e7 rows of white noise takes 3 gradients instead of 2 Hessians; not timed |
+
+The confirmation is evidence, not a bound. If the start and the rows were both wrong by more than 1e-6 along one direction,
+they would cancel that closely in about 1% of fits. The survey found no difference afterwards: 6,792 pairs, at most 1.3e-7.
+An error model with the covariance of the Hessian's MA block would be a bound, and would also serve fits that need a step,
+such as over-differenced orders with q = 2. It was not built.
+
 ## Result
 
 `bench survey` with the default start gave 55,824 pairs: 41,424 on generated series of 30 to 1e7 rows, nearly all below 2e5, and

@@ -71,6 +71,56 @@ With the whole cluster on one core of a saturated machine and 1e7 rows, three ru
 fourth cold search faster (0.68-0.80 against 0.95-1.20 s) and the first one slower (18-23 against 14-19 s). Those runs did
 not justify changing the defaults.
 
+## Orders that a worker has never run
+
+Twelve precompiled shapes left every other order on the generic kernel while C2 shared its core. Orders up to (5,d,3) have 48
+shapes, counting the mean, and each has four programs: steady or exact, for sums or states. Compiling them all would take over
+half a minute, so they now share at most 52 loops:
+
+- The main loop depends on p and q alone. It always sums the residuals, and centering is a loop of its own.
+- In the steady form, the derivative by the mean is the constant `phi(1) / theta(1)`, and needs no filter.
+- The exact form is the main loop with a store of the residuals, followed by loops that depend on q alone.
+- State sweeps run the loops of the sums.
+
+Padding p with zero coefficients was rejected on paper: it halves the loops, but adds a multiply-add to the average sweep.
+Two ways to let both forms share one main loop failed. In ns/row, without a mean, one noisy run each:
+
+| Residuals | (4,2) | (5,1) | (4,2) on AVX2 | (5,1) on AVX2 |
+|---|---|---|---|---|
+| Not stored (chosen) | 0.53 | 0.49 | 1.04 | 1.15 |
+| Always stored | 0.93 | 0.92 | 1.45, in two loops | 2.47 |
+| Stored with a stride of 0, set at run time | 0.49 | 0.57 | 1.80 | 1.94 |
+
+Splitting the main loop on AVX2 helped only (5,3), from 1.97 to 1.58. `VECTOR_ACCESS_OOB_CHECK=0` changed nothing measurable.
+
+The table below is one reference worker's share: 29 chunks of 2^20 rows of spliced load, with twelve orders drawn from
+`(0..5,0..2,0..3)` at their fitted coefficients, in two passes. Eight searches ran once and then again. Times are the
+process's CPU, compiler included, from one run each on a machine with a load of 20 to 60.
+
+| Milliseconds | Warm-up | First search | Mean of the eight | Mean of their repeats |
+|---|---|---|---|---|
+| Twelve precompiled shapes | 5,700 | 4,720 | 1,780 | 470 |
+| Shared loops, and cached lane states | 11,700 | 1,280 | 610 | 440 |
+| A warm-up with slow roots and both passes | 14,900 | 1,340 | 550 | 370 |
+| That, shorter, and the code around the loops left to C1 | 11,500 | 540 | 400 | 310 |
+
+The wrong guess was that only the loops mattered. With them compiled, C2 still spent 2 s on `ChunkEvaluation` and
+`LaneIteration`, into which it inlines everything, and did so again after each new branch.
+
+## Slow roots
+
+A root that outlasts a lane took three sweeps: one in the first pass, and two in the second. The first sweep now starts all
+lanes from zero, which makes it independent of the chunk's start state, and the second pass takes its end states from a cache.
+An entry is removed when it is used. This gain was not measured alone.
+
+One pass was not attempted. Longer histories serve roots down to about `1 - r = 1e-3`, but 97% of these searches have an order
+with d = 2 and an MA part, most of which need the second round trip anyway. Sums as a quadratic in the start state cost about
+as much as the state sweep, and no pass would run from the true states.
+
 ## Remaining headroom
+
+Such a search is about 15 sweeps of 14 multiply-adds, 135 ms, and two reads of 13 ms. It takes 240 to 330 ms here, and 450 to 800
+on AVX2. Copying and differencing the tiles, once for each d and pass, is 30% of that; centering adds 0.2 ns/row to an order
+with a mean. The two passes of `(2,0,1)(1,0,1)[48](0,1,1)[336]` take 0.5 s, and 4 s of CPU the first time.
 
 Polynomials of more than 12 coefficients stay on the generic loops: (64,1,64) takes 37 ns/row against a floor of 8.4.

@@ -115,7 +115,10 @@ record FilterGraph(
         List<Filter> historyFilters = program.filters().stream()
                 .filter(filter -> !blocks.containsKey(filter.signal()))
                 .toList();
-        ProgramKernels sumKernels = ProgramKernels.create(program, new LoopLayout(definition.getSections(), maxLags));
+        LoopLayout layout = shape.isCommon()
+                ? LoopLayout.createFixed(definition.getSections(), maxLags)
+                : LoopLayout.createUnconstrained(program, maxLags);
+        ProgramKernels sumKernels = ProgramKernels.create(program, layout);
         ProgramKernels stateKernels = ProgramKernels.createForFilters(program.filters(), maxLags);
         return new FilterGraph(
                 sumKernels,

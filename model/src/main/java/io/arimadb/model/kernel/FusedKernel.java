@@ -15,15 +15,12 @@ import java.util.stream.Collectors;
  * gradient of an ordinary order are one loop that reads each value once and stores nothing.
  */
 record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements Kernel {
-    /** AVX-512 has 32, and the count includes operands that need none. On AVX2, a lower limit trades spills for more loops. */
-    private static final int MAX_REGISTER_COUNT = 36;
-
     private static final LoadingCache<Loop.Shape, Loop> LOOPS =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build(LoopGenerator::generateLoop);
 
     static FusedKernel create(LoopLayout layout, int laneCount) {
         List<Program> parts = layout.sections().stream()
-                .flatMap(section -> splitProgram(section, laneCount).stream())
+                .flatMap(section -> splitProgram(section, layout, laneCount).stream())
                 .toList();
         Set<Integer> sharedSignals = parts.stream()
                 .flatMap(part ->
@@ -33,7 +30,7 @@ record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements 
         Map<Loop.Shape, Loop> loops = new HashMap<>();
         int productIndex = 0;
         for (Program part : parts) {
-            if (canFuse(part, laneCount)) {
+            if (canFuse(part, layout, laneCount)) {
                 FusedStage stage = new FusedStage(part, laneCount);
                 Loop.Shape shape = stage.createShape(sharedSignals, layout.maxLags());
                 stages.add(stage.bindLoop(shape, loops.computeIfAbsent(shape, LOOPS::get), productIndex));
@@ -52,16 +49,17 @@ record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements 
         }
     }
 
-    private static boolean canFuse(Program part, int laneCount) {
+    private static boolean canFuse(Program part, LoopLayout layout, int laneCount) {
         return part.filters().stream().allMatch(filter -> filter.getInterleavedTermCount() == 0)
-                && new FusedStage(part, laneCount).countRegisters() <= MAX_REGISTER_COUNT;
+                && new FusedStage(part, laneCount).countRegisters() <= layout.maxRegisterCount();
     }
 
     /** Splits greedily. A filter that is too long to fuse is a part of its own. */
-    private static List<Program> splitProgram(Program program, int laneCount) {
+    private static List<Program> splitProgram(Program program, LoopLayout layout, int laneCount) {
         List<Program> parts = new ArrayList<>();
         for (int firstIndex = 0, endIndex = 1; firstIndex < program.getLength(); endIndex++) {
-            if (endIndex == program.getLength() || !canFuse(program.getPart(firstIndex, endIndex + 1), laneCount)) {
+            if (endIndex == program.getLength()
+                    || !canFuse(program.getPart(firstIndex, endIndex + 1), layout, laneCount)) {
                 parts.add(program.getPart(firstIndex, endIndex));
                 firstIndex = endIndex;
             }

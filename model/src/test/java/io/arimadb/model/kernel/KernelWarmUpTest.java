@@ -1,0 +1,57 @@
+package io.arimadb.model.kernel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class KernelWarmUpTest {
+    /** Each loop costs every worker about 0.2 s of compilation at its start. */
+    @Test
+    void commonShapesShareTheirLoops() {
+        Set<Loop.Shape> steadyLoops = new HashSet<>();
+        Set<Loop.Shape> allLoops = new HashSet<>();
+        for (Recurrence recurrence : KernelWarmUp.listCommonRecurrences()) {
+            steadyLoops.addAll(listLoops(recurrence.getGraphs().steady()));
+            allLoops.addAll(listLoops(recurrence.getGraphs().exact()));
+        }
+        allLoops.addAll(steadyLoops);
+        assertThat(steadyLoops).hasSize(25);
+        assertThat(allLoops).hasSizeLessThanOrEqualTo(52);
+    }
+
+    @Test
+    void commonShapesMatchScalarTwinBitForBit() {
+        Random random = new Random(1);
+        ChunkValues chunk = ChunkValues.copyOf(random.doubles(1203).toArray());
+        for (Recurrence common : KernelWarmUp.listCommonRecurrences()) {
+            RecurrenceShape shape = common.getShape();
+            double[] coefficients =
+                    random.doubles(shape.getCoefficientCount(), -0.3, 0.3).toArray();
+            RecurrenceTask task = RecurrenceTask.of(
+                    new Recurrence(shape.order(), coefficients, shape.derivativeOrder()), 1L << 34, Seeding.NONE);
+            List<TaskInput> inputs = List.of(
+                    new TaskInput(task.toChunkTask(), 0, new double[0], new double[0]),
+                    new TaskInput(
+                            task.toChunkTask(), 1L << 33, random.doubles(8).toArray(), new double[0]));
+            assertThat(ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.FUSED))
+                    .as("%s", shape)
+                    .usingRecursiveComparison()
+                    .isEqualTo(ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.SCALAR));
+        }
+    }
+
+    private static Set<Loop.Shape> listLoops(FilterGraph graph) {
+        assertThat(graph.stateKernels().interleaved())
+                .isSameAs(graph.sumKernels().interleaved());
+        return ((FusedKernel) graph.sumKernels().interleaved().selectKernel(KernelKind.FUSED))
+                .loops()
+                .keySet();
+    }
+}
