@@ -9,6 +9,7 @@ import io.arimadb.model.RowIteration;
 import io.arimadb.model.iteration.ChunkedObjective;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.start.Candidates.Run;
+import io.arimadb.model.summary.SeriesSummary;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>An instance serves one search on one series. Thread-safe.
  */
 public final class StartingRule {
+    /** Far above the error of an exploring run. */
+    private static final double MIN_NESTED_MARGIN = 1e-5;
+
     private final FitOptions options;
     private final Map<Order, Memo<Run>> runs = new ConcurrentHashMap<>();
     private final Map<Order, Memo<Start>> starts = new ConcurrentHashMap<>();
@@ -61,6 +65,9 @@ public final class StartingRule {
         Map<Order, Integer> passCounts = new HashMap<>();
         Start lowestNested = null;
         for (Order nested : NestedOrders.listWithSmallerQ(order)) {
+            if (isClearlyWorse(tiles, order, nested)) {
+                continue;
+            }
             Start start = findStart(tiles, nested);
             Start minimum = start.isExact() ? start : iterateOnTiles(tiles, nested);
             passCounts.putAll(minimum.passCounts());
@@ -78,6 +85,22 @@ public final class StartingRule {
             start = levels.refine(lowestNested.point(), levels.raiseToFirstLevel(lowestNested.lagCount()));
         }
         return start.withPassCounts(passCounts);
+    }
+
+    /**
+     * Returns whether the best run of {@code nested} is so far above that of {@code order} that refining it, which is slow with
+     * long lags, cannot close the gap. The margin bounds the share of the edge terms that both runs omit.
+     */
+    private boolean isClearlyWorse(ChunkedSeries tiles, Order order, Order nested) {
+        if (!SummaryLevels.exploresWithoutEdges(tiles, order)) {
+            return false;
+        }
+        Descent.End best = findBestRun(tiles, order).end();
+        Descent.End nestedBest = findBestRun(tiles, nested).end();
+        double margin = MIN_NESTED_MARGIN + (double) SeriesSummary.LEVELS.getLast() / tiles.getRowCount();
+        return best.isMinimum()
+                && nestedBest.isMinimum()
+                && nestedBest.sumOfSquares() > best.sumOfSquares() * (1 + margin);
     }
 
     /** Compares runs on the first level of the summary, from the nested orders' best runs and from fixed points. */

@@ -22,6 +22,9 @@ public final class SummaryLevels {
 
     private static final int LAGS_PER_AR_LAG = 4;
 
+    /** From this period on, the second level is exact only for a seasonal MA coefficient below 0.6. */
+    private static final int MIN_LAST_LEVEL_PERIOD = 168;
+
     /** A larger rounding error of the summary moves its minimum measurably. */
     private static final double MAX_EXACT_ERROR = 1e-9;
 
@@ -36,11 +39,35 @@ public final class SummaryLevels {
     public SummaryLevels(ChunkedSeries series, Order order, boolean includeMean) {
         this.series = series;
         this.order = order;
-        int requiredCount = Math.max(LAGS_PER_MA_LAG * order.getMaLag(), LAGS_PER_AR_LAG * order.getArLag());
-        firstLagCount = SeriesSummary.LEVELS.get(requiredCount <= SeriesSummary.LEVELS.getFirst() ? 0 : 1);
+        firstLagCount = chooseFirstLagCount(series, order);
         summary = SeriesSummary.of(series, Differencing.of(order), firstLagCount);
         transform = ParameterTransform.create(
                 order, includeMean, summary.getMean(), Math.sqrt(summary.getVariance()), summary.getRowCount());
+    }
+
+    /**
+     * Returns whether runs are compared without the terms of the first and last rows. With long lags those cost the most, and
+     * on a long series they hardly differ between minima.
+     */
+    static boolean exploresWithoutEdges(ChunkedSeries series, Order order) {
+        return order.isSeasonal()
+                && hasLongLags(order)
+                && !SeriesSummary.isHeldWhole(
+                        series.getRowCount() - order.getDifferencingLag(), SeriesSummary.LEVELS.getLast());
+    }
+
+    private static boolean hasLongLags(Order order) {
+        return Math.max(LAGS_PER_MA_LAG * order.getMaLag(), LAGS_PER_AR_LAG * order.getArLag())
+                > SeriesSummary.LEVELS.getFirst();
+    }
+
+    private static int chooseFirstLagCount(ChunkedSeries series, Order order) {
+        if (exploresWithoutEdges(series, order)
+                && ToeplitzFold.supportsOrder(order)
+                && order.getMaPolynomials().getLast().period() >= MIN_LAST_LEVEL_PERIOD) {
+            return SeriesSummary.LEVELS.getLast();
+        }
+        return SeriesSummary.LEVELS.get(hasLongLags(order) ? 1 : 0);
     }
 
     /** Returns the first level. */

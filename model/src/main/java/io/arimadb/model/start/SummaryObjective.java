@@ -31,6 +31,7 @@ final class SummaryObjective {
     private static final double MAX_ERROR = 1e-5;
 
     private final ChunkedSeries series;
+    private final boolean exploresWithoutEdges;
     private final SeriesSummary summary;
     private final Order order;
     private final ToeplitzObjective toeplitz;
@@ -45,6 +46,7 @@ final class SummaryObjective {
 
     SummaryObjective(ChunkedSeries series, Order order, int lagCount) {
         this.series = series;
+        exploresWithoutEdges = SummaryLevels.exploresWithoutEdges(series, order);
         summary = SeriesSummary.of(series, Differencing.of(order), lagCount);
         this.order = new Order(order.factors().stream()
                 .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
@@ -93,20 +95,25 @@ final class SummaryObjective {
         }
         int lagCount = toeplitz.findLagCount(coefficients, required);
         if (lagCount > 0) {
-            return createEstimate(evaluateToeplitz(coefficients, lagCount), required, coefficients);
+            return createEstimate(evaluateToeplitz(coefficients, lagCount, required, required), required, coefficients);
         }
         Accuracy accuracy =
                 summary.isWhole() ? Accuracy.NONE : toeplitz.getAccuracy(coefficients, summary.getLagCount());
         return accuracy == Accuracy.NONE
                 ? null
-                : createEstimate(evaluateToeplitz(coefficients, summary.getLagCount()), accuracy, coefficients);
+                : createEstimate(
+                        evaluateToeplitz(coefficients, summary.getLagCount(), accuracy, required),
+                        accuracy,
+                        coefficients);
     }
 
-    private Quadratic evaluateToeplitz(double[] coefficients, int lagCount) {
+    private Quadratic evaluateToeplitz(double[] coefficients, int lagCount, Accuracy accuracy, Accuracy required) {
         return series.callWithMemory(
                 "an evaluation on a summary",
                 toeplitz.estimateBytes(lagCount),
-                () -> toeplitz.evaluate(coefficients, lagCount));
+                () -> exploresWithoutEdges && required != Accuracy.EXACT
+                        ? toeplitz.evaluateWithoutEdges(coefficients, lagCount, accuracy)
+                        : toeplitz.evaluate(coefficients, lagCount, accuracy));
     }
 
     private @Nullable Estimate createEstimate(Quadratic sumOfSquares, Accuracy accuracy, double[] coefficients) {

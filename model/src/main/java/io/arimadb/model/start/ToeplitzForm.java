@@ -7,11 +7,14 @@ import static io.arimadb.model.summary.LagSequences.reverse;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
+import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.summary.LagSequences;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The part of the sum of squares that lagged products determine, with its derivatives, at one coefficient vector:
@@ -29,6 +32,7 @@ final class ToeplitzForm {
     private final List<Polynomial> maPolynomials;
     private final double[] coefficients;
     private final double[] taper;
+    private final boolean includesHessian;
     private final double[] gradient;
     private final double[][] hessian;
 
@@ -46,7 +50,9 @@ final class ToeplitzForm {
     /** The derivatives of {@code taperedGamma}, at the indexes of the MA coefficients. */
     private final double[][] taperedGammaDerivatives;
 
-    private ToeplitzForm(Order order, double[] coefficients, double[] products, double[] taper) {
+    private ToeplitzForm(
+            Order order, double[] coefficients, double[] products, double[] taper, boolean includesHessian) {
+        this.includesHessian = includesHessian;
         this.order = order;
         this.coefficients = coefficients;
         this.products = products;
@@ -65,29 +71,45 @@ final class ToeplitzForm {
         taperedGamma = applyTaper(gamma.clone());
     }
 
-    /** Evaluates the form for {@code interior}; {@code taper} must be zero on the outer {@code order.getArLag()} lags. */
-    static Quadratic evaluate(Order order, double[] coefficients, SeriesSummary.Interior interior, double[] taper) {
+    /**
+     * Evaluates the form for the lags of {@code interior} that {@code taper} covers, which must be zero on its outer {@code
+     * order.getArLag()} lags. Derivatives above {@code derivativeOrder} are undefined.
+     */
+    static Quadratic evaluate(
+            Order order,
+            double[] coefficients,
+            SeriesSummary.Interior interior,
+            double[] taper,
+            DerivativeOrder derivativeOrder) {
         boolean hasMean = coefficients.length > order.getCoefficientCount();
         double shift = (hasMean ? coefficients[coefficients.length - 1] : 0) - interior.center();
-        double[] products = LagSequences.mirror(interior.products());
+        double[] products = LagSequences.mirror(Arrays.copyOf(interior.products(), taper.length / 2 + 1));
         double productShift = shift * (interior.rowCount() * shift - 2 * interior.sum());
         for (int k = 0; k < products.length; k++) {
             products[k] += productShift;
         }
-        ToeplitzForm form = new ToeplitzForm(order, coefficients, products, taper);
-        form.maPolynomials.forEach(form::differentiateMa);
-        form.arPolynomials.forEach(form::differentiateAr);
-        if (hasMean) {
-            form.differentiateMean(2 * (interior.rowCount() * shift - interior.sum()), 2.0 * interior.rowCount());
+        ToeplitzForm form =
+                new ToeplitzForm(order, coefficients, products, taper, derivativeOrder == DerivativeOrder.HESSIAN);
+        if (derivativeOrder != DerivativeOrder.VALUE) {
+            form.maPolynomials.forEach(form::differentiateMa);
+            form.arPolynomials.forEach(form::differentiateAr);
+            if (hasMean) {
+                form.differentiateMean(2 * (interior.rowCount() * shift - interior.sum()), 2.0 * interior.rowCount());
+            }
         }
         return new Quadratic(dotShifted(form.gamma, 0, form.taperedFiltered), form.gradient, form.hessian);
     }
 
     private void differentiateMa(Polynomial first) {
         double[] divided = divide(gamma, first);
-        double[] dividedForward = reverse(divided);
         for (int i = first.offset(); i < first.getEnd(); i++) {
             gradient[i] = -2 * dotShifted(divided, first.getLag(i), taperedFiltered);
+        }
+        if (!includesHessian) {
+            return;
+        }
+        double[] dividedForward = reverse(divided);
+        for (int i = first.offset(); i < first.getEnd(); i++) {
             double[] derivative = new double[gamma.length];
             LagSequences.addShifted(divided, first.getLag(i), -1, derivative);
             LagSequences.addShifted(dividedForward, -first.getLag(i), -1, derivative);
@@ -104,6 +126,11 @@ final class ToeplitzForm {
         double[] partlyFiltered = convolve(halfFiltered, otherFactors);
         for (int i = first.offset(); i < first.getEnd(); i++) {
             gradient[i] = -2 * dotShifted(partlyFiltered, first.getLag(i), taperedGamma);
+        }
+        if (!includesHessian) {
+            return;
+        }
+        for (int i = first.offset(); i < first.getEnd(); i++) {
             for (Polynomial ma : maPolynomials) {
                 for (int j = ma.offset(); j < ma.getEnd(); j++) {
                     addToHessian(i, j, -2 * dotShifted(partlyFiltered, first.getLag(i), taperedGammaDerivatives[j]));
@@ -126,6 +153,9 @@ final class ToeplitzForm {
         double arGain = sum(expandArWithout());
         double maPower = sum(taperedGamma);
         gradient[meanIndex] = slope * arGain * arGain * maPower;
+        if (!includesHessian) {
+            return;
+        }
         hessian[meanIndex][meanIndex] = curvature * arGain * arGain * maPower;
         for (Polynomial ar : arPolynomials) {
             double otherGain = sum(expandArWithout(ar));
@@ -143,9 +173,12 @@ final class ToeplitzForm {
     /** Adds {@code factor <B^(lag(i) + direction lag(j)) left, right>} for each unordered pair of coefficients. */
     private void addHessianBlock(
             Polynomial first, Polynomial second, int direction, double factor, double[] left, double[] right) {
+        // Within one polynomial, many pairs have the same lag.
+        Map<Integer, Double> dotsByLag = new HashMap<>();
         for (int i = first.offset(); i < first.getEnd(); i++) {
             for (int j = second.offset(); j < Math.min(second.getEnd(), i + 1); j++) {
-                addToHessian(i, j, factor * dotShifted(left, first.getLag(i) + direction * second.getLag(j), right));
+                int pairLag = first.getLag(i) + direction * second.getLag(j);
+                addToHessian(i, j, factor * dotsByLag.computeIfAbsent(pairLag, lag -> dotShifted(left, lag, right)));
             }
         }
     }

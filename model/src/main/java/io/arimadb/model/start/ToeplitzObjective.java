@@ -2,21 +2,24 @@ package io.arimadb.model.start;
 
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
+import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.optimizer.PartialAutocorrelations;
 import io.arimadb.model.optimizer.Quadratic;
-import io.arimadb.model.summary.LagSequences;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The sum of squares of any undifferenced order, in a time that is proportional to its MA filter's decay length. */
 final class ToeplitzObjective {
     private static final int MIN_LAG_COUNT = 16;
 
-    /** A longer taper takes megabytes, which only an evaluation reserves. */
-    private static final int MAX_CACHED_TAPER_LAG_COUNT = 1 << 12;
+    /** Folding pays if the remaining order needs this many times fewer lags. */
+    private static final int MIN_FOLD_RATIO = 4;
+
+    /** An exact fold starts its taper at the same decay as the plain form, but ends it sooner, so slower roots fit. */
+    private static final double EXACT_TAPER_START = 0.875;
 
     /** The two-sided sequences that an evaluation holds at once, besides one for each coefficient. */
     private static final int SEQUENCE_COUNT = 14;
@@ -24,25 +27,20 @@ final class ToeplitzObjective {
     private final SeriesSummary summary;
     private final Order order;
     private final BiFunction<double[], double[], Quadratic> recurrence;
-    private final Map<Integer, double[]> tapers = new HashMap<>();
+    private final @Nullable ToeplitzFold fold;
 
     /** {@code recurrence} maps values and coefficients to their sum of squares. */
     ToeplitzObjective(SeriesSummary summary, Order order, BiFunction<double[], double[], Quadratic> recurrence) {
         this.summary = summary;
         this.order = order;
         this.recurrence = recurrence;
+        fold = ToeplitzFold.supportsOrder(order) ? new ToeplitzFold(order) : null;
     }
 
     /** Returns the fewest lags that give {@code accuracy}, or 0 if the summary lacks them or its rows are cheaper. */
     int findLagCount(double[] coefficients, Accuracy accuracy) {
         long limit = summary.isWhole() ? summary.getRowCount() / SeriesSummary.MIN_ROWS_PER_LAG : summary.getLagCount();
-        for (int lagCount = MIN_LAG_COUNT; lagCount <= limit; lagCount *= 2) {
-            if (lagCount >= 2 * (order.getArLag() + order.getMaLag())
-                    && hasAccuracy(coefficients, lagCount, accuracy)) {
-                return lagCount;
-            }
-        }
-        return 0;
+        return findLagCount(order, limit, lagCount -> hasAccuracy(coefficients, lagCount, accuracy));
     }
 
     Accuracy getAccuracy(double[] coefficients, int lagCount) {
@@ -57,20 +55,67 @@ final class ToeplitzObjective {
         return (SEQUENCE_COUNT + order.getCoefficientCount()) * 2L * lagCount * Double.BYTES;
     }
 
-    Quadratic evaluate(double[] coefficients, int lagCount) {
+    /** {@code lagCount} lags must give {@code accuracy}. */
+    Quadratic evaluate(double[] coefficients, int lagCount, Accuracy accuracy) {
         SeriesSummary.Decomposition decomposition = summary.getDecomposition(lagCount);
-        double[] taper = lagCount > MAX_CACHED_TAPER_LAG_COUNT
-                ? createTaper(lagCount)
-                : tapers.computeIfAbsent(lagCount, this::createTaper);
-        return ToeplitzForm.evaluate(order, coefficients, decomposition.interior(), taper)
+        return evaluateForm(coefficients, decomposition.interior(), lagCount, accuracy)
                 .add(recurrence.apply(decomposition.edges(), coefficients));
     }
 
+    /** Omits the terms of the first and last rows, whose share is about the decay length over the row count. */
+    Quadratic evaluateWithoutEdges(double[] coefficients, int lagCount, Accuracy accuracy) {
+        return evaluateForm(coefficients, summary.getUndecomposed(), lagCount, accuracy);
+    }
+
+    private Quadratic evaluateForm(
+            double[] coefficients, SeriesSummary.Interior interior, int lagCount, Accuracy accuracy) {
+        int remainingCount = findRemainingLagCount(coefficients, lagCount, accuracy);
+        if (fold == null || remainingCount == 0) {
+            return ToeplitzForm.evaluate(order, coefficients, interior, getTaper(lagCount), DerivativeOrder.HESSIAN);
+        }
+        double[] longTaper =
+                Tapers.getOneSided(lagCount, accuracy == Accuracy.EXACT ? EXACT_TAPER_START : Tapers.START);
+        return fold.evaluate(coefficients, interior, longTaper, getTaper(remainingCount));
+    }
+
+    /** Returns the lags that the order needs after {@code lagCount} lags are folded, or 0 if folding does not apply. */
+    private int findRemainingLagCount(double[] coefficients, int lagCount, Accuracy accuracy) {
+        if (fold == null) {
+            return 0;
+        }
+        Order remaining = fold.getRemainingOrder();
+        double[] remainingCoefficients = fold.getRemainingCoefficients(coefficients);
+        return findLagCount(
+                remaining,
+                lagCount / MIN_FOLD_RATIO,
+                count -> hasDecay(remaining, remainingCoefficients, count, accuracy.getMinDecay()));
+    }
+
+    private static int findLagCount(Order order, long limit, IntPredicate isAccurate) {
+        for (int lagCount = MIN_LAG_COUNT; lagCount <= limit; lagCount *= 2) {
+            if (lagCount >= 2 * (order.getArLag() + order.getMaLag()) && isAccurate.test(lagCount)) {
+                return lagCount;
+            }
+        }
+        return 0;
+    }
+
     private boolean hasAccuracy(double[] coefficients, int lagCount, Accuracy accuracy) {
+        return hasDecay(order, coefficients, lagCount, accuracy.getMinDecay())
+                || (accuracy == Accuracy.EXACT
+                        && hasDecay(
+                                order,
+                                coefficients,
+                                lagCount,
+                                accuracy.getMinDecay() * Tapers.START / EXACT_TAPER_START)
+                        && findRemainingLagCount(coefficients, lagCount, accuracy) > 0);
+    }
+
+    private static boolean hasDecay(Order order, double[] coefficients, int lagCount, double minDecay) {
         for (Polynomial polynomial : order.getMaPolynomials()) {
             double[] negated = polynomial.copyFrom(coefficients);
             Arrays.setAll(negated, i -> -negated[i]);
-            double radius = StrictMath.exp(-accuracy.getMinDecay() * polynomial.period() / getTaperEnd(lagCount));
+            double radius = StrictMath.exp(-minDecay * polynomial.period() / (lagCount - order.getArLag()));
             if (!PartialAutocorrelations.hasInverseRootsWithin(negated, radius)) {
                 return false;
             }
@@ -79,17 +124,7 @@ final class ToeplitzObjective {
     }
 
     /** The AR filter consumes the last lags; the taper falls from 1 to 0 over the second half of the others. */
-    private double getTaperEnd(int lagCount) {
-        return lagCount - order.getArLag();
-    }
-
-    private double[] createTaper(int lagCount) {
-        double[] taper = new double[lagCount];
-        for (int lag = 0; lag < lagCount; lag++) {
-            // The smoothstep polynomial with three continuous derivatives.
-            double x = Math.clamp(2 - 2 * lag / getTaperEnd(lagCount), 0, 1);
-            taper[lag] = x * x * x * x * (35 + x * (-84 + x * (70 - 20 * x)));
-        }
-        return LagSequences.mirror(taper);
+    private double[] getTaper(int lagCount) {
+        return Tapers.getTwoSided(lagCount, lagCount - order.getArLag());
     }
 }

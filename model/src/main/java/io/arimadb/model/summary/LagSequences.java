@@ -1,7 +1,17 @@
 package io.arimadb.model.summary;
 
+import static io.arimadb.model.summary.BatchedFft.SPECIES;
+
+import jdk.incubator.vector.DoubleVector;
+
 /** Operations on finite sequences that are indexed by lag and are zero outside their array. */
 public final class LagSequences {
+    /** From this period on, a recursive filter runs on a whole period at a time. */
+    private static final int MIN_BLOCK_PERIOD = 16;
+
+    /** A smaller response is flushed to zero. It would otherwise stay subnormal, where arithmetic is far slower. */
+    private static final double NEGLIGIBLE_RESPONSE = 1e-60;
+
     private LagSequences() {}
 
     /** Four partial sums hide the latency of the addition. */
@@ -36,17 +46,38 @@ public final class LagSequences {
         return dot(left, Math.max(-shift, 0), right, Math.max(shift, 0), left.length - Math.abs(shift));
     }
 
-    /** Applies the recursive filter {@code 1 / (1 + theta[0] B^period + theta[1] B^(2 period) + ...)}. */
+    /**
+     * Applies the recursive filter {@code 1 / (1 + theta[0] B^period + theta[1] B^(2 period) + ...)} to a sequence on the scale of
+     * a unit impulse.
+     */
     public static double[] filterRecursively(double[] sequence, double[] theta, int period) {
-        double[] result = new double[sequence.length];
-        for (int k = 0; k < result.length; k++) {
-            double value = sequence[k];
+        double[] result = sequence.clone();
+        if (period >= MIN_BLOCK_PERIOD) {
+            for (int start = period; start < result.length; start += period) {
+                for (int j = Math.min(theta.length, start / period); j > 0; j--) {
+                    addScaled(
+                            result,
+                            start - j * period,
+                            -theta[j - 1],
+                            result,
+                            start,
+                            Math.min(period, result.length - start));
+                }
+            }
+            return result;
+        }
+        int firstIndex = 0;
+        while (firstIndex < result.length && Math.abs(result[firstIndex]) < NEGLIGIBLE_RESPONSE) {
+            result[firstIndex++] = 0;
+        }
+        for (int k = firstIndex; k < result.length; k++) {
+            double value = result[k];
             for (int j = theta.length; j > 0; j--) {
                 if (j * period <= k) {
                     value -= theta[j - 1] * result[k - j * period];
                 }
             }
-            result[k] = value;
+            result[k] = Math.abs(value) < NEGLIGIBLE_RESPONSE ? 0 : value;
         }
         return result;
     }
@@ -72,10 +103,7 @@ public final class LagSequences {
 
     /** Adds {@code factor source[k - shift]} to each {@code target[k]}. */
     public static void addShifted(double[] source, int shift, double factor, double[] target) {
-        int end = target.length + Math.min(shift, 0);
-        for (int k = Math.max(shift, 0); k < end; k++) {
-            target[k] += factor * source[k - shift];
-        }
+        addScaled(source, Math.max(-shift, 0), factor, target, Math.max(shift, 0), target.length - Math.abs(shift));
     }
 
     /** Applies the filter {@code polynomial(B)}, in time proportional to its non-zero terms. */
@@ -87,5 +115,20 @@ public final class LagSequences {
             }
         }
         return result;
+    }
+
+    /** The JIT compiler does not vectorize this loop by itself, since the arrays may overlap. Here their ranges must not. */
+    private static void addScaled(
+            double[] source, int sourceIndex, double factor, double[] target, int targetIndex, int count) {
+        int i = 0;
+        for (; i <= count - SPECIES.length(); i += SPECIES.length()) {
+            DoubleVector.fromArray(SPECIES, source, sourceIndex + i)
+                    .mul(factor)
+                    .add(DoubleVector.fromArray(SPECIES, target, targetIndex + i))
+                    .intoArray(target, targetIndex + i);
+        }
+        for (; i < count; i++) {
+            target[targetIndex + i] += factor * source[sourceIndex + i];
+        }
     }
 }

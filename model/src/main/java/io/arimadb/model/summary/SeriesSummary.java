@@ -37,8 +37,8 @@ public final class SeriesSummary {
     private final double magnitude;
     private final Map<Integer, Decomposition> decompositions = new ConcurrentHashMap<>();
 
-    /** The statistics of a series minus those of its {@link Decomposition#edges}. */
-    public record Interior(long rowCount, double center, double sum, double[] products) {}
+    /** The statistics of a series minus those of its {@link Decomposition#edges}, or a multiple of them. */
+    public record Interior(double rowCount, double center, double sum, double[] products) {}
 
     /**
      * A sum of squares is a Toeplitz form in the lagged products, plus terms that depend only on the first and the last
@@ -178,6 +178,11 @@ public final class SeriesSummary {
         return reversedTail;
     }
 
+    /** Returns the statistics of the whole series, whose Toeplitz form lacks the terms of the first and last rows. */
+    public Interior getUndecomposed() {
+        return new Interior((double) rowCount, center, centeredSum, products);
+    }
+
     /** Returns the decomposition that uses the first {@code lagCount} lags and as many values from each end. */
     public Decomposition getDecomposition(int lagCount) {
         return decompositions.computeIfAbsent(lagCount, this::decompose);
@@ -191,7 +196,11 @@ public final class SeriesSummary {
         Arrays.setAll(interiorProducts, lag -> products[lag] - edgeSums[lag]);
         return new Decomposition(
                 edges,
-                new Interior(rowCount - edges.length, center, centeredSum - edgeSums[lagCount], interiorProducts));
+                new Interior(
+                        (double) (rowCount - edges.length),
+                        center,
+                        centeredSum - edgeSums[lagCount],
+                        interiorProducts));
     }
 
     private double[] subtractCenter(double[] values) {

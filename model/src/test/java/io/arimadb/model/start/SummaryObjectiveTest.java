@@ -21,6 +21,7 @@ import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SummaryObjectiveTest {
     @ParameterizedTest
@@ -33,6 +34,9 @@ class SummaryObjectiveTest {
             (9,0,0)                        | 0 | 5000   | 1    | 1024
             (2,0,9)                        | 1 | 70000  | 1    | 16384
             (2,1,1)(2,0,1)[4](1,1,2)[28]   | 1 | 70000  | 30   | 16384
+            (2,0,1)(1,0,1)[5](1,0,1)[43]   | 1 | 70000  | 3    | 16384
+            (0,0,0)(0,1,1)[48]             | 1 | 70000  | 3    | 16384
+            (2,0,1)(1,0,1)[48](0,1,1)[336] | 0 | 1100000 | 2   | 262144
             (1,0,1)(1,3,1)[7]              | 1 | 300007 | 2    | 1024
             """)
     void objectiveAndDerivativesMatchTheRows(String text, int meanCount, int rowCount, int chunkCount, int lagCount) {
@@ -83,14 +87,33 @@ class SummaryObjectiveTest {
                 new SummaryObjective(LocalSeries.of(values, 3), order, lagCount).evaluate(coefficients, Accuracy.EXACT);
 
         Evaluation expected = evaluateRows(values, order, coefficients);
+        assertExact(estimate, expected, coefficients.length);
+    }
+
+    /** The first root decays by 28 over the lags, which is just enough for the fold. */
+    @ParameterizedTest
+    @ValueSource(doubles = {-0.921, -0.8, 0.92})
+    void slowSeasonalRootMatchesTheRows(double seasonalCoefficient) {
+        Order order = Order.parse("(2,0,1)(1,0,1)[48]");
+        double[] values = rescaleValues(simulateArma22(200_000, 1), 1, 3);
+        Arrays.setAll(values, i -> values[i] + 10 * Math.sin(2 * Math.PI * i / 48));
+        double[] coefficients = {0.4, -0.1, -0.6, 0.95, seasonalCoefficient, 3.1};
+
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 16_384).evaluate(coefficients, Accuracy.EXACT);
+
+        assertExact(estimate, evaluateRows(values, order, coefficients), coefficients.length);
+    }
+
+    private static void assertExact(Estimate estimate, Evaluation expected, int coefficientCount) {
         Quadratic actual = estimate.sumOfSquares();
         assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
         assertThat(actual.value()).isCloseTo(expected.sse(), within(1e-10 * expected.sse()));
-        for (int i = 0; i < coefficients.length; i++) {
+        for (int i = 0; i < coefficientCount; i++) {
             double scale = Math.sqrt(Math.abs(expected.hessian()[i][i]));
             assertThat(actual.gradient()[i])
                     .isCloseTo(expected.gradient()[i], within(1e-9 * scale * Math.sqrt(expected.sse())));
-            for (int j = 0; j < coefficients.length; j++) {
+            for (int j = 0; j < coefficientCount; j++) {
                 double tolerance = 1e-6 * scale * Math.sqrt(Math.abs(expected.hessian()[j][j]));
                 assertThat(actual.hessian()[i][j]).isCloseTo(expected.hessian()[i][j], within(tolerance));
             }
