@@ -2,9 +2,12 @@ package io.arimadb.benchmarks.overload;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One user's excessive load: each session runs the statements, and then stays open until all have finished. */
 @SuppressWarnings("ImmutableEnumChecker") // The suppliers are stateless.
@@ -18,6 +21,9 @@ enum Scenario {
     COMMON_TABLES(1, () -> withTimeout(createDoublingTables())),
     CUBE(1, () -> withTimeout(createCube())),
     SORTED_CURSOR(1, () -> openCursor("SELECT * FROM overload_long ORDER BY value", 1)),
+    /** With {@code --workers 1}, one worker's results exceed a message. */
+    SEASONAL_SEARCHES(1, () -> createSearches(3, "(0..3,0,0..3)(0..1,0,1)[48](0,1,1)[336]", 8192)),
+    SHORT_CHUNKS(1, () -> createSearches(1, "(1,0,1)(0,1,1)[336]", 200)),
     CONNECTIONS(500, () -> List.of("SELECT 1"));
 
     private final int sessionCount;
@@ -43,6 +49,24 @@ enum Scenario {
 
     private static List<String> withTimeout(String query) {
         return List.of("SET statement_timeout = '5s'", "SELECT count(*) FROM (" + query + ") result");
+    }
+
+    /** Submits all searches on 2e7 load-shaped rows, and then waits for each, which its request id names. */
+    private static List<String> createSearches(int searchCount, String orders, int chunkRows) {
+        List<String> calls = Stream.generate(
+                        () -> "('overload_load', 'value', '%s', chunk_rows => %d, request_id => '%s')"
+                                .formatted(orders, chunkRows, UUID.randomUUID()))
+                .limit(searchCount)
+                .toList();
+        List<String> statements = new ArrayList<>(
+                List.of(
+                        "DROP TABLE IF EXISTS overload_load",
+                        "SELECT arima_generate('overload_load', 20000000, ar => ARRAY[0.5, -0.3], ma => ARRAY[0.4], shape => 'load', shuffle => true)"));
+        calls.forEach(call -> statements.add("SELECT * FROM arima_submit" + call));
+        // The cast turns a failed fit into an error that quotes its cause.
+        calls.forEach(call -> statements.add("SELECT CAST(error AS bigint) FROM arima_fit" + call));
+        statements.add("DROP TABLE overload_load");
+        return statements;
     }
 
     /** The statement has 3.4 MB. */

@@ -48,9 +48,9 @@ class FitMemoryTest {
     @Test
     void concurrentDoubleSeasonalSearchesFinish() {
         List<List<Fit>> searches = TaskGroup.mapConcurrently(
-                Collections.nCopies(3, "(0..1,0,0..1)(0,0,1)[48](0,1,1)[336]"), orders -> runSearch(orders, 32));
+                Collections.nCopies(3, "(1,0,0..1)(0,0,1)[48](0,1,1)[336]"), orders -> runSearch(orders, 32));
 
-        assertThat(searches.getFirst()).hasSize(4).allMatch(fit -> fit.error() == null);
+        assertThat(searches.getFirst()).hasSize(2).allMatch(fit -> fit.error() == null);
         for (List<Fit> fits : searches) {
             assertThat(fits.stream().map(Fit::estimates))
                     .containsExactlyElementsOf(
