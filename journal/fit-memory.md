@@ -28,3 +28,23 @@ kept up to 1 MiB, and not counted.
 
 Sums in flight are split by running a pass in windows of chunks. That idles workers, but it happens only with hundreds of
 megabytes of sums, when the coordinator's link is the bottleneck anyway.
+
+## Measurements
+
+2e7 shuffled rows, on a 32-core machine with a load average of 35 to 60, so the times are noisy. *Searches* are three of
+`(0..3,0,0..3)(0..1,0,1)[48](0,1,1)[336]` in chunks of 8,192 rows; *short chunks* is `(1,0,1)(0,1,1)[336]` in chunks of 200.
+Meanwhile another user repeats a twelve-order search on a short series. No fit failed and no process exited. The gain in time
+comes from [groups of chunks](state-handoff.md), not from the budget.
+
+| Load | Workers, heap | Time | Other user: median, maximum |
+|---|---|---|---|
+| Searches, from psql | 3, 4 GB | 3 min | In a later run, over its first 100 s: 84 ms, 945 ms |
+| Searches on feeders, from psql | 3, 700 MB | 86 s | 11 samples: 224 ms, 342 ms |
+| Short chunks, from psql | 3, 4 GB | under 30 s | 72 ms, 926 ms |
+| `bench overload`, `SEASONAL_SEARCHES` | 3, 4 GB | 3.9 min | 69 ms, 3.6 s |
+| The same | 1, 4 GB | 6.1 min | 55 ms, 6.7 s |
+| `bench overload`, `SHORT_CHUNKS` | 3, 4 GB | 41 s | 164 ms, 2.2 s |
+
+The benchmark's maxima miss the goal of 1 s, and their cause was not isolated. Its window also covers the generation of the
+table and a sort of 2e7 rows, its processes had 2 or 3 cores, and two benchmarks ran at once. From psql, with 4 cores, the slowest
+searches fell in the first seconds, during the layout.

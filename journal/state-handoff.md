@@ -23,8 +23,9 @@ A group is a long chunk, so correction, its refinement, compensated sums and the
 length follows from the chunk count and the order. A group that spans two workers continues in a second request, with the
 same arithmetic. Moving such a group to one worker was rejected because each order has its own group length.
 
-The cost is parallelism. A worker with 28.6 chunks finishes after 32 chunk times, for any group length from 4 to 32
-(computed, not measured). On 1,000 workers most would be idle during such a pass; there, sending all states would take longer
+The cost is parallelism. A worker with 28.6 chunks finishes after 32 chunk times, for any group length from 4 to 32,
+and one with 50 chunks after 64 for a length of 32 (computed, not measured). Running the chunks that another worker waits for
+first would remove that loss, and has not been tried. On 1,000 workers most would be idle during such a pass; there, sending all states would take longer
 still. So groups are used only above 2 MiB of states, and leave more than 64 of them.
 
 Nothing rechecks a handed state numerically, since it is the true state. What can go wrong is its transport, so hashes of the
@@ -47,3 +48,7 @@ of 1,024 rows, each with thousands of state values. A chunk now runs as one lane
 MA lag.
 
 `(1,0,1)(0,1,1)[336]` on 2e7 rows in 156,250 chunks was refused for 2,011 MiB of states. It now takes 15 s.
+
+On feeders of the same length, in 5,031 chunks, the start is exact and a fit is one gradient evaluation. One warm order moved
+8 MB, and twelve moved 88 MB. With 100 workers, each order adds about 100 handoffs. The twelve gave the same bits with a worker
+paused and with one killed during their passes.
