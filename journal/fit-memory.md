@@ -46,5 +46,6 @@ comes from [groups of chunks](state-handoff.md), not from the budget.
 | `bench overload`, `SHORT_CHUNKS` | 3, 4 GB | 41 s | 164 ms, 2.2 s |
 
 The benchmark's maxima miss the goal of 1 s, and their cause was not isolated. Its window also covers the generation of the
-table and a sort of 2e7 rows, its processes had 2 or 3 cores, and two benchmarks ran at once. From psql, with 4 cores, the slowest
+table, its processes had 2 or 3 cores, and two benchmarks ran at once. `BASELINE`, run alone, had a maximum of 113 ms.
+From psql, with 4 cores, the slowest
 searches fell in the first seconds, during the layout.
