@@ -3,10 +3,13 @@ package io.arimadb.coordinator.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.proto.BackupRecord;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -60,6 +63,22 @@ class BackupFormatTest {
         assertRefused(Bytes.concat(header, first, trailer), "checksum");
         assertRefused(Bytes.concat(header, first, first, second, trailer), "checksum");
         assertRefused(Bytes.concat(header, second, first, trailer), "checksum");
+    }
+
+    /** {@code arimadb backup} wrote the resource on a temporary cluster. Later releases must read it too. */
+    @Test
+    void readsFormatVersion1() throws IOException {
+        BackupReader reader = new BackupReader(new ByteArrayInputStream(
+                Resources.toByteArray(Resources.getResource(BackupFormatTest.class, "version-1.backup"))));
+        assertThat(reader.getHeader().getCatalog().getUsersList())
+                .extracting("name")
+                .containsExactly("arimadb", "job");
+        assertThat(reader.readRecord().getSearch().getOutcomesCount()).isEqualTo(2);
+        assertThat(reader.readRecord().getTable().getGrants(0).getGrantee()).isEqualTo("job");
+        RowBatch rows = RowBatchCodec.decode(reader.readRecord().getRows().toByteArray());
+        assertThat(rows.getColumn(0).getLongs()[0]).isEqualTo(1_704_067_200_000_000L);
+        assertThat(rows.getColumn(1).getDouble(0)).isEqualTo(1.5);
+        assertThat(reader.readToEnd().getRowCount()).isEqualTo(203);
     }
 
     private static BackupRecord.Trailer readBackup(byte[] content) throws IOException {

@@ -53,7 +53,7 @@ class BackupCommandTest {
             "SELECT * FROM information_schema.columns ORDER BY table_name, ordinal_position",
             "SELECT * FROM information_schema.table_privileges ORDER BY table_name, grantee, privilege_type",
             "SELECT usename, usesuper FROM pg_user ORDER BY 1",
-            "SELECT count(*), sum(ts), min(value), max(value) FROM a_large",
+            "SELECT count(*), sum(ts), sum((value * 1e12)::bigint), min(value), max(value) FROM a_large",
             "SELECT * FROM series ORDER BY ts",
             "SELECT * FROM \"Typed\" ORDER BY n",
             "SELECT * FROM arima_fits ORDER BY fit_id",
