@@ -62,9 +62,18 @@ had missed:
 - DuckDB reads a constant argument of `mode` as an option.
 - `NULL @> '{NULL}'` was false.
 
-Of 4,500 further queries, two differed. One was the column name of `date(ts)`. The other remains: with `RANGE '182 days'
-PRECEDING`, the rows of the repeated hour have bounds that go backwards. PostgreSQL's frame only advances, and counted 9
-rows where the definition gives 10.
+Of 4,500 further queries, two differed. One was the column name of `date(ts)`. The other had `RANGE '182 days' PRECEDING`:
+the rows of the repeated hour have bounds that go backwards, and PostgreSQL's frame, which only advances, counted 9 rows
+where the definition gives 10. The same happens at the end of a month, without any zone. Refusing such frames would have
+refused every rolling week of a year's readings, so `FrameBounds` computes each bound's running extreme in a subquery.
+
+A second reading of the translator, with statements aimed at each function's edge cases, found what the grammar cannot
+draw: overflow to infinity, `1_000` read as 1, `interval '1:2.5'` read as an hour, `WITH "A"` hiding `WITH a`, and
+non-greedy regular expressions. DuckDB has no checked floating-point arithmetic. A check of the result alone cannot tell an
+overflow from an infinite operand, so `FloatOperators` repeats short operands in a `CASE` and calls Java only for a result
+near the limits or zero. On 3e6 rows and a loaded machine, `sum(v * 2)` took about 0.5 s, as `sum(abs(v))` did, but a
+formula of eight operators, most of them in Java, took 2.5 s. The generated test had also passed any query on which PostgreSQL raised a data error; it now
+requires an error from both.
 
 `DeletePropertyTest` compares DELETE, the pushed-down SELECT and the per-row SELECT. It showed that DuckDB's `BETWEEN`
 converts all three operands to one type. Two guesses were wrong there:

@@ -3,7 +3,9 @@ package io.arimadb.coordinator.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -39,6 +41,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects statements and the blocks that they write, and commits them as one catalog record. */
 final class BlockTransaction implements Transaction {
+    /** A savepoint copies a buffer up to this size, so that a driver's savepoint per row does not cause a block per row. */
+    private static final int MAX_COPIED_BUFFER_BYTES = 64 << 10;
+
+    /** Later savepoints write their buffers as blocks, which bounds the memory of the copies. */
+    private static final int MAX_COPYING_SAVEPOINT_COUNT = 64;
+
+    private record Savepoint(int statementCount, List<BufferCopy> buffers) {}
+
+    private record BufferCopy(TableSnapshot table, RowBatch rows) {}
+
+    private record HeldSnapshot(CatalogState state, SnapshotPins pins) {}
+
     private final Catalog catalog;
     private final BlockClient client;
     private final BlockPlacement placement;
@@ -48,6 +62,9 @@ final class BlockTransaction implements Transaction {
     /** For each table, the rows appended after its last statement in {@link #statements}. */
     private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
 
+    private final List<Savepoint> savepoints = new ArrayList<>();
+
+    private @Nullable HeldSnapshot snapshot;
     private @Nullable Long transactionId;
     private @Nullable ReplicaVerifier verifier;
     private int blockCount;
@@ -98,6 +115,10 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized long deleteRanges(String tableName, KeyRangeSet keys) {
         PendingRows pending = getPendingRows(tableName, Privilege.DELETE);
+        if (snapshot != null) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "DELETE is not supported in REPEATABLE READ; use READ COMMITTED");
+        }
         if (keys.isEmpty()) {
             return 0;
         }
@@ -159,12 +180,57 @@ final class BlockTransaction implements Transaction {
     }
 
     @Override
+    public synchronized void holdSnapshot() {
+        if (snapshot == null) {
+            CatalogState state = catalog.read();
+            snapshot = new HeldSnapshot(state, new SnapshotPins(catalog, state));
+            for (TableSnapshot table : state.getTables()) {
+                snapshot.pins().addTable(table.id());
+            }
+        }
+    }
+
+    @Override
+    public synchronized void addSavepoint() {
+        List<BufferCopy> buffers = new ArrayList<>();
+        for (PendingRows pending : pendingByTable.values()) {
+            if (pending.buffer.getByteSize() > MAX_COPIED_BUFFER_BYTES
+                    || savepoints.size() >= MAX_COPYING_SAVEPOINT_COUNT) {
+                pending.cutBlock();
+            }
+            pending.awaitWrites();
+            if (pending.buffer.getRowCount() > 0) {
+                RowBatch rows = pending.buffer.build();
+                pending.buffer.appendRows(rows, 0, rows.getRowCount());
+                buffers.add(new BufferCopy(pending.table, rows));
+            }
+        }
+        savepoints.add(new Savepoint(statements.size(), buffers));
+    }
+
+    /** The discarded blocks are in no statement, so they become garbage when the transaction ends. */
+    @Override
+    public synchronized void rollBackToSavepoint(int index) {
+        Savepoint savepoint = savepoints.get(index);
+        releaseSavepoint(index + 1);
+        pendingByTable.values().forEach(PendingRows::discard);
+        pendingByTable.clear();
+        statements.subList(savepoint.statementCount(), statements.size()).clear();
+        savepoint.buffers().forEach(copy -> openPendingRows(copy.table()).append(copy.rows()));
+    }
+
+    @Override
+    public synchronized void releaseSavepoint(int index) {
+        savepoints.subList(index, savepoints.size()).clear();
+    }
+
+    @Override
     public synchronized void commit() {
         prepareCommit();
         if (!statements.isEmpty() || transactionId != null) {
             catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
         }
-        isClosed = true;
+        markClosed();
     }
 
     @Override
@@ -183,18 +249,24 @@ final class BlockTransaction implements Transaction {
                 CatalogCommands.commitTransaction(getTransactionId(), user, statements)
                         .getCommitTransaction(),
                 backup);
-        isClosed = true;
+        markClosed();
     }
 
     /** If a commit's outcome is unknown, the log orders it against the abort, so exactly one of them takes effect. */
     @Override
     public synchronized void abort() {
-        pendingByTable.values().forEach(pending -> pending.reservation.close());
+        pendingByTable.values().forEach(PendingRows::discard);
         if (!isClosed && transactionId != null) {
-            pendingByTable.values().forEach(pending -> pending.writes.forEach(write -> write.cancel(true)));
             LoggedTransactions.abortInBackground(catalog, transactionId);
         }
+        markClosed();
+    }
+
+    private void markClosed() {
         isClosed = true;
+        if (snapshot != null) {
+            snapshot.pins().close();
+        }
     }
 
     private SnapshotView createView(CatalogState state) {
@@ -202,7 +274,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private CatalogState previewStatements() {
-        return catalog.read().previewStatements(user, statements);
+        return (snapshot != null ? snapshot.state() : catalog.read()).previewStatements(user, statements);
     }
 
     private void addCheckedStatement(TableStatement statement) {
@@ -323,6 +395,11 @@ final class BlockTransaction implements Transaction {
                     .toArray());
             buffer.appendRows(retained, 0, retained.getRowCount());
             return rows.getRowCount() - retained.getRowCount();
+        }
+
+        void discard() {
+            reservation.close();
+            writes.forEach(write -> write.cancel(true));
         }
 
         boolean isEmpty() {

@@ -14,12 +14,13 @@ import java.util.Collection;
 import java.util.function.LongConsumer;
 
 /**
- * A sequence of writes that take effect together, in statement order, at the commit. Reads are READ COMMITTED and
- * include the transaction's own writes.
+ * A sequence of writes that take effect together, in statement order, at the commit. Reads are READ COMMITTED until
+ * {@link #holdSnapshot}, and include the transaction's own writes.
  *
  * <p>{@link #append}, {@link #reserveBlock} and {@link #addBlock} may be called from many threads at once. Other methods
  * are called by one thread at a time, after those calls have returned. A change needs its {@link Privilege}, both when
- * it is made and at the commit. After any failure, the caller aborts the transaction.
+ * it is made and at the commit. After any failure, the caller aborts the transaction or
+ * rolls back to a savepoint.
  */
 public interface Transaction extends AutoCloseable {
     /** Creates a table that the transaction's user owns, or throws {@code DUPLICATE_TABLE}. */
@@ -86,6 +87,21 @@ public interface Transaction extends AutoCloseable {
 
     /** As {@link #commit}, together with the users, searches and table definitions of {@code backup}. */
     void commitRestore(StoredCatalog backup);
+
+    /**
+     * Makes all later views read the tables as of the first call, plus this transaction's writes. From then on
+     * {@link #deleteRanges} is refused, since its commit would also delete rows that the snapshot lacks.
+     */
+    void holdSnapshot();
+
+    /** Marks the writes so far. The index of a savepoint is the number of those before it. */
+    void addSavepoint();
+
+    /** Discards the writes and the savepoints after the savepoint at {@code index}, which remains. */
+    void rollBackToSavepoint(int index);
+
+    /** Forgets the savepoint at {@code index} and all later ones, and keeps their writes. */
+    void releaseSavepoint(int index);
 
     /** Discards the writes. Does nothing after a commit or an abort, and never throws. */
     void abort();

@@ -17,6 +17,11 @@ public interface QueryContext {
     /** Returns the session's transaction, and begins it if necessary. A query that reads no table does not call this. */
     Transaction getTransaction();
 
+    /** Returns whether all statements of the transaction must read one snapshot. */
+    default boolean isRepeatableRead() {
+        return false;
+    }
+
     /** Returns the run-time parameters that SHOW ALL lists, by name. */
     Map<String, String> getSettings();
 

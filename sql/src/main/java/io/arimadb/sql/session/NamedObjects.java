@@ -1,5 +1,6 @@
 package io.arimadb.sql.session;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A session's prepared statements or portals, within limits. A new unnamed object replaces the previous one. */
 public final class NamedObjects<T> {
 
-    private record Entry<T>(T value, int byteCount) {}
+    private record Entry<T>(T value, int byteCount, long sequenceNumber) {}
 
     private final Map<String, Entry<T>> entries = new HashMap<>();
     private final String kind;
@@ -25,6 +26,7 @@ public final class NamedObjects<T> {
     private final MemoryBudget.Reservation reservation;
     private final int heapBytesPerByte;
     private long totalByteCount;
+    private long createdCount;
 
     NamedObjects(
             String kind,
@@ -57,7 +59,7 @@ public final class NamedObjects<T> {
                     SqlLimits.MAX_SESSION_OBJECT_BYTES);
         }
         reserveBytes(byteCount);
-        entries.put(name, new Entry<>(value, byteCount));
+        entries.put(name, new Entry<>(value, byteCount, createdCount++));
         totalByteCount += byteCount;
     }
 
@@ -103,6 +105,14 @@ public final class NamedObjects<T> {
             reservation.resize(
                     reservation.getByteCount() + (long) addedByteCount * heapBytesPerByte, SqlLimits.MEMORY_TIMEOUT);
         }
+    }
+
+    /** Returns an action that closes the objects that are created from now on. */
+    Runnable createRestoreAction() {
+        long firstSequenceNumber = createdCount;
+        return () -> List.copyOf(Maps.filterValues(entries, entry -> entry.sequenceNumber() >= firstSequenceNumber)
+                        .keySet())
+                .forEach(this::remove);
     }
 
     void clear() {

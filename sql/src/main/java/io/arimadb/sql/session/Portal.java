@@ -19,6 +19,9 @@ public final class Portal {
     private @Nullable Result result;
     private boolean isExhausted;
 
+    /** A portal from before a savepoint outlives its own error, after which its rows would seem to end. */
+    private boolean isFailed;
+
     public Portal(PreparedStatement prepared, List<@Nullable Object> parameters, BitSet binaryColumns) {
         this.prepared = prepared;
         this.parameters = parameters;
@@ -49,6 +52,10 @@ public final class Portal {
 
     /** Runs the statement on the first call. The result has the next {@code maxRowCount} rows and need not be closed. */
     Result fetchResult(long maxRowCount) {
+        if (isFailed) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has failed and cannot be run");
+        }
         if (result == null) {
             result = prepared.plan().action().apply(parameters);
         } else if (result.rows() == null) {
@@ -83,7 +90,10 @@ public final class Portal {
             if (isExhausted || remainingRowCount-- <= 0) {
                 return false;
             }
-            if (!source.next()) {
+            isFailed = true;
+            boolean hasRow = source.next();
+            isFailed = false;
+            if (!hasRow) {
                 Portal.this.close();
             }
             return !isExhausted;

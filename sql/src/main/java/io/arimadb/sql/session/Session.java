@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * IDLE     -- end of a Query message, or Sync --> IDLE      commits the implicit transaction
  * IDLE     -- error -->                           IDLE      aborts it
  * IDLE     -- BEGIN -->                           IN_BLOCK  keeps its earlier statements
- * IN_BLOCK -- error -->                           FAILED    aborts at once
+ * IN_BLOCK -- error -->                           FAILED    aborts at once, unless there is a savepoint
+ * FAILED   -- ROLLBACK TO SAVEPOINT -->           IN_BLOCK
  * any      -- COMMIT or ROLLBACK -->              IDLE      also when the commit fails
  * </pre>
  */
@@ -49,7 +50,9 @@ public final class Session implements QueryContext, AutoCloseable {
     private final NamedObjects<Portal> portals;
     private TransactionStatus status = TransactionStatus.IDLE;
     private @Nullable Transaction transaction;
+    private @Nullable Savepoints savepoints;
     private @Nullable Instant transactionStartTime;
+    private boolean isIsolationFixed;
 
     public Session(Backend backend, ClientChannel channel, String user, Settings settings, SessionControl control) {
         this.backend = backend;
@@ -122,12 +125,17 @@ public final class Session implements QueryContext, AutoCloseable {
             throw new ArimadbException(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
         transactionStartTime = getTransactionStartTime();
+        if (!(portal.getStatement() instanceof Statement.SessionStatement)
+                || portal.getStatement() instanceof Statement.DeclareCursor) {
+            fixIsolation();
+        }
         return portal.fetchResult(maxRowCount);
     }
 
     private void checkNotFailed(Statement statement) {
         if (status == TransactionStatus.FAILED
                 && !(statement instanceof Statement.EndTransaction)
+                && !(statement instanceof Statement.RollBackToSavepoint)
                 && !statement.equals(Statement.NoOperation.EMPTY)) {
             throw new ArimadbException(
                     ErrorCode.IN_FAILED_TRANSACTION,
@@ -159,6 +167,54 @@ public final class Session implements QueryContext, AutoCloseable {
         return shouldCommit;
     }
 
+    void addSavepoint(String name) {
+        getSavepoints().addSavepoint(name, List.of(portals.createRestoreAction(), settings.createRestoreAction()));
+    }
+
+    void releaseSavepoint(String name) {
+        getSavepoints().releaseSavepoint(name);
+    }
+
+    void rollBackToSavepoint(String name) {
+        getSavepoints().rollBackToSavepoint(name);
+        status = TransactionStatus.IN_BLOCK;
+    }
+
+    private Savepoints getSavepoints() {
+        if (status == TransactionStatus.IDLE) {
+            throw new ArimadbException(
+                    ErrorCode.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
+        }
+        if (savepoints == null) {
+            savepoints = new Savepoints(beginTransaction());
+        }
+        return savepoints;
+    }
+
+    void applySetting(Statement.SetSetting set) {
+        boolean wasRepeatableRead = settings.isRepeatableRead();
+        settings.setValue(Setting.getByName(set.name()), set.value(), set.local());
+        if (settings.isRepeatableRead() != wasRepeatableRead && (isIsolationFixed || savepoints != null)) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION, "the isolation level must be set before any query or savepoint");
+        }
+    }
+
+    /** In REPEATABLE READ, the first call takes the snapshot. */
+    private void fixIsolation() {
+        isIsolationFixed = true;
+        if (settings.isRepeatableRead()) {
+            beginTransaction().holdSnapshot();
+        }
+    }
+
+    private Transaction beginTransaction() {
+        if (transaction == null) {
+            transaction = backend.tables().begin(user);
+        }
+        return transaction;
+    }
+
     /** Commits unless the session is in a transaction block. */
     public void commitImplicitTransaction() {
         if (status == TransactionStatus.IDLE) {
@@ -166,15 +222,19 @@ public final class Session implements QueryContext, AutoCloseable {
         }
     }
 
-    /** Discards the transaction. It must be called after every error, including that of a commit. */
+    /** Discards the transaction, unless a savepoint can restore it. Must follow every error, including that of a commit. */
     public void failTransaction() {
         if (status == TransactionStatus.IN_BLOCK) {
             status = TransactionStatus.FAILED;
         }
-        endTransaction(false);
+        if (savepoints == null || savepoints.isEmpty()) {
+            endTransaction(false);
+        }
     }
 
     private void endTransaction(boolean commit) {
+        savepoints = null;
+        isIsolationFixed = false;
         portals.clear();
         if (transaction != null && commit) {
             // A cancellation that has already arrived must not leave the outcome unknown.
@@ -205,10 +265,15 @@ public final class Session implements QueryContext, AutoCloseable {
 
     @Override
     public Transaction getTransaction() {
-        if (transaction == null) {
-            transaction = backend.tables().begin(user);
+        if (settings.isRepeatableRead()) {
+            fixIsolation();
         }
-        return transaction;
+        return beginTransaction();
+    }
+
+    @Override
+    public boolean isRepeatableRead() {
+        return settings.isRepeatableRead();
     }
 
     @Override

@@ -25,9 +25,14 @@ record SessionCommands(Session session, Settings settings) {
             case Statement.EndTransaction end ->
                 Plan.ofCommand(() -> session.endBlock(end.commit()) ? "COMMIT" : "ROLLBACK");
             case Statement.SetSetting set ->
-                planAction(
-                        set.value() == null ? "RESET" : "SET",
-                        () -> settings.setValue(Setting.getByName(set.name()), set.value(), set.local()));
+                planAction(set.value() == null ? "RESET" : "SET", () -> session.applySetting(set));
+            case Statement.SetModes set -> planAction("SET", () -> set.modes().forEach(session::applySetting));
+            case Statement.AddSavepoint savepoint ->
+                planAction("SAVEPOINT", () -> session.addSavepoint(savepoint.name()));
+            case Statement.ReleaseSavepoint savepoint ->
+                planAction("RELEASE", () -> session.releaseSavepoint(savepoint.name()));
+            case Statement.RollBackToSavepoint savepoint ->
+                planAction("ROLLBACK", () -> session.rollBackToSavepoint(savepoint.name()));
             case Statement.ResetAll _ -> planAction("RESET", settings::resetAll);
             case Statement.DiscardAll _ -> planAction("DISCARD ALL", this::discardAll);
             case Statement.Show show -> show.name() == null ? planShowAll() : planShow(Setting.getByName(show.name()));
@@ -52,9 +57,7 @@ record SessionCommands(Session session, Settings settings) {
 
     private void beginBlock(Statement.Begin begin) {
         session.beginBlock();
-        if (begin.readOnly() != null) {
-            settings.setValue(Setting.TRANSACTION_READ_ONLY, begin.readOnly().toString(), true);
-        }
+        begin.modes().forEach(session::applySetting);
     }
 
     private void discardAll() {

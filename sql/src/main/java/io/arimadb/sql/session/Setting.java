@@ -17,10 +17,12 @@ enum Setting {
     CLIENT_MIN_MESSAGES(
             "client_min_messages", "notice", SettingValues.allowChoices("debug", "log", "notice", "warning", "error")),
     DATE_STYLE("DateStyle", "ISO, MDY", SettingValues::normalizeDateStyle),
+    DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SettingValues::normalizeIsolation),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "1h", SettingValues::normalizeDuration),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),
     TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed", SettingValues::normalizeIsolation),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", SettingValues::normalizeBoolean),
 
     // Drivers and pg_dump set these; they have no effect.
@@ -34,18 +36,17 @@ enum Setting {
 
     // These have one possible value.
     BYTEA_OUTPUT("bytea_output", "hex"),
-    DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed"),
-
+    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "column_blocks"),
     IN_HOT_STANDBY("in_hot_standby", "off"),
     INTEGER_DATETIMES("integer_datetimes", "on"),
     INTERVAL_STYLE("IntervalStyle", "postgres"),
+    JIT("jit", "off"),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", Integer.toString(SqlLimits.MAX_IDENTIFIER_BYTES)),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256"),
     SERVER_ENCODING("server_encoding", "UTF8"),
     SERVER_VERSION("server_version", "15.0"),
     SERVER_VERSION_NUM("server_version_num", "150000"),
-    STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
-    TRANSACTION_ISOLATION("transaction_isolation", "read committed");
+    STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on");
 
     /** The settings whose values the client receives at startup and after each change. */
     static final ImmutableSet<Setting> REPORTED = ImmutableSet.of(

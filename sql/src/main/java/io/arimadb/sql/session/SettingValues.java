@@ -36,6 +36,10 @@ final class SettingValues {
         };
     }
 
+    static String normalizeIsolation(String value) {
+        return allowChoices("read committed", "repeatable read").apply(value);
+    }
+
     static String normalizeBoolean(String value) {
         return (Boolean) PgType.BOOL.parseText(value, ZoneOffset.UTC) ? "on" : "off";
     }

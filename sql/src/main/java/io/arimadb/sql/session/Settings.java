@@ -32,9 +32,13 @@ public final class Settings {
     }
 
     String getValue(Setting setting) {
-        String sessionValue = setting == Setting.TRANSACTION_READ_ONLY
-                ? getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY)
-                : committedValues.getOrDefault(setting, setting.getDefaultValue());
+        String sessionValue = switch (setting) {
+            case TRANSACTION_READ_ONLY -> getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY);
+            // A new default applies from the next transaction.
+            case TRANSACTION_ISOLATION ->
+                committedValues.getOrDefault(Setting.DEFAULT_TRANSACTION_ISOLATION, setting.getDefaultValue());
+            default -> committedValues.getOrDefault(setting, setting.getDefaultValue());
+        };
         return transactionValues.getOrDefault(setting, sessionValue);
     }
 
@@ -51,8 +55,19 @@ public final class Settings {
 
     void resetAll() {
         Arrays.stream(Setting.values())
-                .filter(setting -> setting != Setting.TRANSACTION_READ_ONLY)
+                .filter(setting -> setting != Setting.TRANSACTION_READ_ONLY && setting != Setting.TRANSACTION_ISOLATION)
                 .forEach(setting -> setValue(setting, null, false));
+    }
+
+    /** Returns an action that undoes the changes that this transaction makes from now on. */
+    Runnable createRestoreAction() {
+        Map<Setting, String> savedUncommitted = Map.copyOf(uncommittedValues);
+        Map<Setting, String> savedTransaction = Map.copyOf(transactionValues);
+        return () -> {
+            endTransaction(false);
+            uncommittedValues.putAll(savedUncommitted);
+            transactionValues.putAll(savedTransaction);
+        };
     }
 
     void endTransaction(boolean isCommitted) {
@@ -73,6 +88,10 @@ public final class Settings {
 
     ZoneId getTimeZone() {
         return TimeZones.findTimeZone(getValue(Setting.TIME_ZONE)).orElseThrow();
+    }
+
+    boolean isRepeatableRead() {
+        return getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
     }
 
     boolean isReadOnly() {

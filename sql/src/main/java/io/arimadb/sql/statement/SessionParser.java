@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import io.arimadb.sql.statement.Statement.NoOperation;
 import io.arimadb.sql.statement.Statement.SetSetting;
 import io.arimadb.sql.token.Token;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements that control transactions, settings and cursors. */
@@ -12,14 +14,14 @@ final class SessionParser {
 
     static Statement parseBegin(TokenCursor cursor) {
         cursor.acceptAnyWord("work", "transaction");
-        return new Statement.Begin(readTransactionModes(cursor));
+        return new Statement.Begin(readTransactionModes(cursor, ""));
     }
 
     static Statement parseEndTransaction(TokenCursor cursor, boolean commit) {
         cursor.acceptAnyWord("work", "transaction");
         cursor.acceptWords("and", "no", "chain");
-        if (cursor.acceptWords("to")) {
-            throw TokenCursor.createUnsupportedError("ROLLBACK TO SAVEPOINT");
+        if (!commit && cursor.acceptWords("to")) {
+            return new Statement.RollBackToSavepoint(readSavepointName(cursor));
         }
         if (cursor.isAtAnyWord("and", "prepared")) {
             throw TokenCursor.createUnsupportedError("a chained or prepared transaction");
@@ -27,17 +29,35 @@ final class SessionParser {
         return new Statement.EndTransaction(commit);
     }
 
-    /** Returns whether the modes say READ ONLY, or null if they give no access mode. */
-    private static @Nullable Boolean readTransactionModes(TokenCursor cursor) {
-        Boolean readOnly = null;
+    static String readSavepointName(TokenCursor cursor) {
+        String name = cursor.readIdentifier();
+        return name.equals("savepoint") && !cursor.isAtEnd() ? cursor.readIdentifier() : name;
+    }
+
+    /** LISTEN is refused, so there is never a channel to leave. Connection pools send this. */
+    static Statement parseUnlisten(TokenCursor cursor) {
+        if (!cursor.acceptSymbol("*")) {
+            var _ = cursor.readIdentifier();
+        }
+        return new NoOperation("UNLISTEN");
+    }
+
+    /** Returns the modes as settings, whose names start with {@code prefix}. */
+    private static List<SetSetting> readTransactionModes(TokenCursor cursor, String prefix) {
+        List<SetSetting> modes = new ArrayList<>();
         while (!cursor.isAtEnd()) {
             if (cursor.acceptWords("isolation", "level")) {
-                if (cursor.isAtAnyWord("serializable", "repeatable")) {
-                    throw TokenCursor.createUnsupportedError("an isolation level above READ COMMITTED");
+                if (cursor.isAtAnyWord("serializable")) {
+                    throw TokenCursor.createUnsupportedError("the isolation level SERIALIZABLE", "use REPEATABLE READ");
                 }
-                cursor.checkSyntax(cursor.acceptWords("read") && cursor.acceptAnyWord("committed", "uncommitted"));
+                boolean isRepeatable = cursor.acceptWords("repeatable", "read");
+                cursor.checkSyntax(isRepeatable
+                        || (cursor.acceptWords("read") && cursor.acceptAnyWord("committed", "uncommitted")));
+                modes.add(new SetSetting(
+                        prefix + "transaction_isolation", isRepeatable ? "repeatable read" : "read committed", false));
             } else if (cursor.acceptWords("read")) {
-                readOnly = cursor.isAtAnyWord("only");
+                modes.add(new SetSetting(
+                        prefix + "transaction_read_only", Boolean.toString(cursor.isAtAnyWord("only")), false));
                 cursor.checkSyntax(cursor.acceptAnyWord("only", "write"));
             } else {
                 cursor.acceptWords("not");
@@ -45,17 +65,17 @@ final class SessionParser {
             }
             cursor.acceptSymbol(",");
         }
-        return readOnly;
+        return modes;
     }
 
     static Statement parseSet(TokenCursor cursor) {
         if (cursor.acceptWords("session", "characteristics", "as", "transaction")) {
-            return parseSetTransaction(cursor, "default_transaction_read_only");
+            return new Statement.SetModes(readTransactionModes(cursor, "default_"));
         }
         boolean local = cursor.isAtAnyWord("local");
         cursor.acceptAnyWord("local", "session");
         if (cursor.acceptWords("transaction")) {
-            return parseSetTransaction(cursor, "transaction_read_only");
+            return new Statement.SetModes(readTransactionModes(cursor, ""));
         }
         if (cursor.isAtAnyWord("role", "authorization")) {
             throw TokenCursor.createUnsupportedError("changing the user of a session", "connect as that user");
@@ -66,11 +86,6 @@ final class SessionParser {
         boolean isDefault = cursor.acceptWords("default") || (hasSpecialSyntax && cursor.acceptWords("local"));
         return new SetSetting(
                 name, isDefault ? null : String.join(", ", cursor.readList(cursor::readOptionValue)), local);
-    }
-
-    private static Statement parseSetTransaction(TokenCursor cursor, String settingName) {
-        Boolean readOnly = readTransactionModes(cursor);
-        return readOnly == null ? new NoOperation("SET") : new SetSetting(settingName, readOnly.toString(), false);
     }
 
     static Statement parseReset(TokenCursor cursor) {

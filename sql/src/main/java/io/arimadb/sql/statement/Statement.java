@@ -34,8 +34,20 @@ public sealed interface Statement {
         public static final NoOperation EMPTY = new NoOperation("");
     }
 
-    /** BEGIN; a null {@code readOnly} keeps the session's default. */
-    record Begin(@Nullable Boolean readOnly) implements SessionStatement {}
+    /** BEGIN, with the settings that its modes stand for. */
+    record Begin(List<SetSetting> modes) implements SessionStatement {}
+
+    /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
+    record SetModes(List<SetSetting> modes) implements SessionStatement {}
+
+    /** SAVEPOINT. */
+    record AddSavepoint(String name) implements SessionStatement {}
+
+    /** RELEASE SAVEPOINT. */
+    record ReleaseSavepoint(String name) implements SessionStatement {}
+
+    /** ROLLBACK TO SAVEPOINT. */
+    record RollBackToSavepoint(String name) implements SessionStatement {}
 
     /** COMMIT or ROLLBACK. */
     record EndTransaction(boolean commit) implements SessionStatement {}

@@ -32,10 +32,7 @@ public final class StatementParser {
         "reassign",
         "refresh",
         "reindex",
-        "release",
-        "savepoint",
-        "security",
-        "unlisten"
+        "security"
     };
 
     private StatementParser() {}
@@ -81,6 +78,9 @@ public final class StatementParser {
             case "begin", "start" -> SessionParser.parseBegin(cursor);
             case "commit", "end" -> SessionParser.parseEndTransaction(cursor, true);
             case "rollback", "abort" -> SessionParser.parseEndTransaction(cursor, false);
+            case "savepoint" -> new Statement.AddSavepoint(cursor.readIdentifier());
+            case "release" -> new Statement.ReleaseSavepoint(SessionParser.readSavepointName(cursor));
+            case "unlisten" -> SessionParser.parseUnlisten(cursor);
             case "set" -> SessionParser.parseSet(cursor);
             case "reset" -> SessionParser.parseReset(cursor);
             case "show" -> SessionParser.parseShow(cursor);

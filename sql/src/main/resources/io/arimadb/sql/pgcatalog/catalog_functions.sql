@@ -7,6 +7,10 @@ CREATE MACRO postgres_current_schemas(include_implicit) AS if(include_implicit, 
 CREATE MACRO postgres_current_setting(requested, missing_ok := false) AS coalesce(
     (SELECT setting_value FROM arimadb_scan('settings') WHERE lower(setting_name) = lower(requested)),
     CASE WHEN NOT missing_ok THEN error('unrecognized configuration parameter "' || requested || '"') END);
+-- A query cannot change its session, but asyncpg sets jit to the value that it has.
+CREATE MACRO postgres_set_config(requested, new_value, is_local) AS
+    if(postgres_current_setting(requested) = new_value, new_value,
+        error('arimadb FEATURE_NOT_SUPPORTED: changing a setting with set_config is not supported; use SET'));
 CREATE MACRO postgres_version() AS 'PostgreSQL ' || postgres_current_setting('server_version') || ' on arimadb';
 CREATE MACRO postgres_pg_encoding_to_char(encoding_id) AS CASE WHEN encoding_id = 6 THEN 'UTF8' ELSE '' END;
 CREATE MACRO postgres_pg_backend_pid() AS (SELECT process_id FROM arimadb_scan('session'));
@@ -19,6 +23,8 @@ CREATE MACRO postgres_pg_get_keywords_rows() AS TABLE SELECT keyword_name AS wor
 
 CREATE MACRO parse_identifier(x) AS
     CASE WHEN prefix(x, '"') THEN replace(x[2:-2], '""', '"') ELSE lower(x) END;
+CREATE MACRO postgres_parse_ident(qualified_name) AS list_transform(
+    regexp_extract_all(qualified_name, '(?:"[^"]*")+|[^".\s]+'), lambda part: parse_identifier(part));
 CREATE MACRO postgres_to_regclass(requested) AS (
     SELECT min(relation_id)
     FROM (SELECT relation_id, relation_name FROM arimadb_scan('relations')
@@ -34,8 +40,10 @@ CREATE MACRO postgres_cast_regclass
     (requested) AS (SELECT relation_name FROM arimadb_scan('relations') WHERE relation_id = requested);
 CREATE MACRO postgres_format_type(requested, modifier) AS
     (SELECT sql_name FROM arimadb_scan('types') WHERE type_id = requested);
+CREATE MACRO postgres_to_regtype(requested) AS
+    (SELECT min(type_id) FROM arimadb_scan('types') WHERE parse_identifier(requested) IN (type_name, sql_name));
 CREATE MACRO postgres_cast_regtype
-    (requested VARCHAR) AS (SELECT type_id FROM arimadb_scan('types') WHERE requested IN (type_name, sql_name)),
+    (requested VARCHAR) AS postgres_to_regtype(requested),
     (requested) AS postgres_format_type(requested, NULL);
 CREATE MACRO postgres_cast_regnamespace
     (requested VARCHAR) AS (SELECT namespace_id FROM namespaces WHERE namespace_name = requested),
@@ -76,11 +84,12 @@ CREATE MACRO postgres_pg_total_relation_size(requested) AS postgres_pg_relation_
 -- Every relation and type is on the search path.
 
 CREATE MACRO postgres_pg_table_is_visible(object_id) AS true;
+CREATE MACRO postgres_pg_collation_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_type_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_function_is_visible(requested) AS
     (SELECT NOT contains(function_name, '.') FROM arimadb_scan('functions') WHERE function_id = requested);
 
--- There are no comments, defaults, indexes, constraints, partitions or publications, and views are not defined in SQL.
+-- There are no comments, defaults, indexes, constraints, partitions, publications or locks, and views are not defined in SQL.
 
 CREATE MACRO postgres_obj_description(object_id, catalog_name := NULL) AS NULL::VARCHAR;
 CREATE MACRO postgres_shobj_description(object_id, catalog_name) AS NULL::VARCHAR;
@@ -91,4 +100,7 @@ CREATE MACRO postgres_pg_get_constraintdef(object_id, pretty := false) AS NULL::
 CREATE MACRO postgres_pg_get_viewdef(object_id, pretty := false) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_serial_sequence(table_name, column_name) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_statisticsobjdef_columns(object_id) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_partkeydef(object_id) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_partition_ancestors(object_id) AS unnest([]::UINTEGER[]);
+CREATE MACRO postgres_pg_advisory_unlock_all() AS '';
 CREATE MACRO postgres_pg_relation_is_publishable(object_id) AS false;

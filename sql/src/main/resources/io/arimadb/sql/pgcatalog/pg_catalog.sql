@@ -64,8 +64,14 @@ CREATE VIEW "pg_catalog.pg_type" AS
         type_length AS typlen, 'b' AS typtype, ',' AS typdelim, 0::UINTEGER AS typrelid, element_id AS typelem,
         array_id AS typarray, if(element_id = 0, type_name || 'in', 'array_in') AS typinput, false AS typnotnull,
         0::UINTEGER AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0::UINTEGER AS typcollation,
-        NULL::VARCHAR AS typdefault
-    FROM arimadb_scan('types');
+        NULL::VARCHAR AS typdefault, routine_prefix || 'recv' AS typreceive, routine_prefix || 'send' AS typsend,
+        CASE WHEN element_id <> 0 THEN 'A' WHEN type_name = 'bool' THEN 'B' WHEN type_name = 'interval' THEN 'T'
+            WHEN regexp_matches(type_name, '^(int|float|numeric|oid)') THEN 'N'
+            WHEN regexp_matches(type_name, '^(date|time)') THEN 'D'
+            WHEN type_name IN ('text', 'name', 'varchar', 'bpchar') THEN 'S' ELSE 'U' END AS typcategory
+    FROM (SELECT *, if(element_id <> 0, 'array_',
+            regexp_replace(type_name, '^(date|time.*|interval|numeric|json|record|uuid)$', '\1_')) AS routine_prefix
+        FROM arimadb_scan('types'));
 
 CREATE VIEW "pg_catalog.pg_proc" AS
     SELECT function_id AS oid, split_part(function_name, '.', -1) AS proname,
@@ -88,7 +94,10 @@ CREATE VIEW "pg_catalog.pg_user" AS
 CREATE VIEW "pg_catalog.pg_database" AS
     SELECT 5::UINTEGER AS oid, 'arimadb' AS datname, 10::UINTEGER AS datdba, 6 AS encoding, 'c' AS datlocprovider,
         false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 'C' AS datcollate, 'C' AS datctype,
-        NULL::VARCHAR AS daticulocale, NULL::VARCHAR[] AS datacl;
+        NULL::VARCHAR AS daticulocale, NULL::VARCHAR[] AS datacl, 1663::UINTEGER AS dattablespace;
+
+CREATE VIEW "pg_catalog.pg_tablespace" AS
+    SELECT 1663::UINTEGER AS oid, 'pg_default' AS spcname, 10::UINTEGER AS spcowner;
 
 CREATE VIEW "pg_catalog.pg_stat_activity" AS
     SELECT 5::UINTEGER AS datid, 'arimadb' AS datname, pid, NULL::INTEGER AS leader_pid, usesysid, usename,
@@ -120,20 +129,25 @@ CREATE TABLE "pg_catalog.pg_auth_members" (roleid UINTEGER, member UINTEGER, gra
 CREATE TABLE "pg_catalog.pg_collation" (oid UINTEGER, collname TEXT, collnamespace UINTEGER);
 CREATE TABLE "pg_catalog.pg_constraint" (oid UINTEGER, conname TEXT, connamespace UINTEGER, contype TEXT,
     condeferrable BOOL, condeferred BOOL, convalidated BOOL, conrelid UINTEGER, contypid UINTEGER, conindid UINTEGER,
-    conparentid UINTEGER, confrelid UINTEGER, confupdtype TEXT, confdeltype TEXT, conkey SMALLINT[], confkey SMALLINT[]);
+    conparentid UINTEGER, confrelid UINTEGER, confupdtype TEXT, confdeltype TEXT, conkey SMALLINT[], confkey SMALLINT[],
+    conislocal BOOL, coninhcount INTEGER, connoinherit BOOL);
+CREATE TABLE "pg_catalog.pg_depend" (classid UINTEGER, objid UINTEGER, objsubid INTEGER, refclassid UINTEGER,
+    refobjid UINTEGER, refobjsubid INTEGER, deptype TEXT);
 CREATE TABLE "pg_catalog.pg_description" (objoid UINTEGER, classoid UINTEGER, objsubid INTEGER, description TEXT);
 CREATE TABLE "pg_catalog.pg_enum" (oid UINTEGER, enumtypid UINTEGER, enumsortorder FLOAT, enumlabel TEXT);
 CREATE TABLE "pg_catalog.pg_extension" (oid UINTEGER, extname TEXT, extnamespace UINTEGER, extversion TEXT);
 CREATE TABLE "pg_catalog.pg_index" (indexrelid UINTEGER, indrelid UINTEGER, indnatts SMALLINT, indnkeyatts SMALLINT,
     indisunique BOOL, indisprimary BOOL, indisclustered BOOL, indisvalid BOOL, indkey SMALLINT[], indoption SMALLINT[],
-    indexprs TEXT, indpred TEXT);
+    indexprs TEXT, indpred TEXT, indclass UINTEGER[], indnullsnotdistinct BOOL);
 CREATE TABLE "pg_catalog.pg_inherits" (inhrelid UINTEGER, inhparent UINTEGER, inhseqno INTEGER, inhdetachpending BOOL);
+CREATE TABLE "pg_catalog.pg_opclass" (oid UINTEGER, opcname TEXT, opcdefault BOOL);
 CREATE TABLE "pg_catalog.pg_policy" (oid UINTEGER, polname TEXT, polrelid UINTEGER, polcmd TEXT, polpermissive BOOL,
     polroles UINTEGER[], polqual TEXT, polwithcheck TEXT);
 CREATE TABLE "pg_catalog.pg_publication" (oid UINTEGER, pubname TEXT, puballtables BOOL);
 CREATE TABLE "pg_catalog.pg_publication_namespace" (oid UINTEGER, pnpubid UINTEGER, pnnspid UINTEGER);
 CREATE TABLE "pg_catalog.pg_publication_rel" (oid UINTEGER, prpubid UINTEGER, prrelid UINTEGER, prqual TEXT,
     prattrs SMALLINT[]);
+CREATE TABLE "pg_catalog.pg_range" (rngtypid UINTEGER, rngsubtype UINTEGER, rngmultitypid UINTEGER);
 CREATE TABLE "pg_catalog.pg_sequence" (seqrelid UINTEGER, seqstart BIGINT, seqincrement BIGINT, seqmax BIGINT,
     seqmin BIGINT, seqcache BIGINT, seqcycle BOOL);
 CREATE TABLE "pg_catalog.pg_statistic_ext" (oid UINTEGER, stxrelid UINTEGER, stxname TEXT, stxnamespace UINTEGER,

@@ -57,8 +57,7 @@ class StatementParserTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             UPDATE t SET a = 1                                 | UPDATE
-            SAVEPOINT a                                        | SAVEPOINT
-            ROLLBACK TO a                                      | SAVEPOINT
+            LISTEN a                                           | LISTEN
             BEGIN ISOLATION LEVEL SERIALIZABLE                 | isolation level
             COPY t FROM 'input.csv'                            | server file
             COPY t TO PROGRAM 'cat'                            | program

@@ -222,3 +222,4 @@ SELECT 'tr'::boolean, 'of'::boolean, interval '1-2', interval '-1-2 3 4:05', int
 SELECT make_time(1, 1, 60.5);
 WITH a AS (SELECT 1 AS x) SELECT * FROM (WITH "A" AS (SELECT 2 AS x) SELECT * FROM a) y;
 SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), substring('xy123z' FROM 'y*?([0-9]{1,3})'), '+' ~ '[[:punct:]]', '٣' ~ '\d', 'A' ~ '(?i)a', '++' ~ '\++';
+SELECT * FROM generate_series((SELECT min(at) FROM zoned), (SELECT max(at) FROM zoned), '1 month') WITH ORDINALITY, generate_series(1, length(current_setting('bytea_output')) - 1) g ORDER BY 1, 3;

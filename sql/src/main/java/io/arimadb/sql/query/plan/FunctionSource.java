@@ -97,6 +97,12 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
 
     @Override
     public ScanSource open(Execution execution) {
+        // A search or forecast reads the newest rows and models, not the transaction's snapshot.
+        if (execution.getScope().getContext().isRepeatableRead()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "%s is not supported in REPEATABLE READ; use READ COMMITTED".formatted(function.name()));
+        }
         Map<String, Object> values = new HashMap<>();
         arguments.forEach((parameter, argument) -> {
             Object value = castArgument(parameter, argument.evaluate(execution), execution.getTimeZone());

@@ -19,6 +19,9 @@ final class Comparisons {
                     left.fields().size() == right.fields().size(), "unequal number of entries in row expressions");
             return compareRows(left.fields(), operator, right.fields());
         }
+        if (left.type().equals(SqlType.REGPROC) && right.type().isInteger() && "0".equals(right.literal())) {
+            return compareValues(left, operator, Literals.createString("-"));
+        }
         SqlType type = Coercions.getComparisonType(left, operator, right);
         return Expr.createPredicate(Coercions.castForComparison(left, type).sql() + " " + operator + " "
                 + Coercions.castForComparison(right, type).sql());

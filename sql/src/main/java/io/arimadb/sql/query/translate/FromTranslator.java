@@ -91,7 +91,8 @@ final class FromTranslator {
         return new Query(
                 sql,
                 scope.environment().describeQuery(sql).stream()
-                        .map(column -> new Query.Column(column.name(), Expr.of("", SqlType.of(column.type()))))
+                        .map(column -> new Query.Column(
+                                column.name(), Expr.of("", SqlType.ofCatalogColumn(column.name(), column.type()))))
                         .toList());
     }
 
@@ -146,7 +147,18 @@ final class FromTranslator {
         String ordinality;
         if (BuiltInFunctions.hasFunction(name + "_rows")) {
             Call series = Call.resolveCall(name + "_rows", arguments);
-            source = " FROM (" + series.formatSql(Call.Clauses.NONE) + ") AS series(element)";
+            source = " FROM ";
+            String argumentSql = Expr.joinSql(series.arguments(), ", ");
+            // DuckDB's table functions accept columns as arguments, but not a macro that expands to a subquery.
+            if (argumentSql.contains(PgCatalog.PREFIX)) {
+                List<Expr> references = new ArrayList<>();
+                for (Expr argument : series.arguments()) {
+                    references.add(Expr.of("bound_" + references.size(), argument.type()));
+                }
+                source += "(SELECT %s) AS bounds(%s), ".formatted(argumentSql, Expr.joinSql(references, ", "));
+                series = new Call(series.template(), references, series.type());
+            }
+            source += "(" + series.formatSql(Call.Clauses.NONE) + ") AS series(element)";
             values.add(Expr.createTyped("series.element", series.type()));
             // A series is monotonic, so this is the order of generation, which a lateral join would not keep.
             ordinality =

@@ -19,6 +19,18 @@ public record SqlType(PgType pgType, int scale) {
     /** A column that was declared numeric. It computes as a numeric, but is reported as what it stores. */
     public static final SqlType STORED_NUMERIC = new SqlType(PgType.NUMERIC, -2);
 
+    /** The name of a function in a system catalog. */
+    static final SqlType REGPROC = new SqlType(PgType.TEXT, -2);
+
+    /** Returns the type of a column of a catalog view. DuckDB has one string type, but drivers rely on these others. */
+    static SqlType ofCatalogColumn(String name, PgType pgType) {
+        return switch (name) {
+            case "typtype", "typdelim" -> of(PgType.CHAR);
+            case "typreceive", "typsend" -> REGPROC;
+            default -> of(pgType);
+        };
+    }
+
     /** A numeric of this type is a double. */
     public static SqlType of(PgType pgType) {
         return new SqlType(pgType, NO_SCALE);

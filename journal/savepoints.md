@@ -1,0 +1,33 @@
+# Savepoints and REPEATABLE READ
+
+## Problem
+
+Version 0.1.0 refused both. Current clients use them unasked: SQLAlchemy with psycopg 3 sets a savepoint while it
+connects, psqlODBC sets one for every statement outside autocommit, and postgres_fdw starts every transaction in REPEATABLE
+READ. Accepting the statements without their effect would commit rows that a client had rolled back.
+
+## Savepoints
+
+A transaction is a list of statements plus a buffer of rows for each table, and nothing is visible before its commit. So a
+savepoint is a length of the list and the contents of the buffers. None of the rejected options was built.
+
+| Option | Verdict |
+|---|---|
+| Write the buffers as blocks at each savepoint | Rejected: ODBC would write, replicate and sync one block per row |
+| Remember only each buffer's row count | Rejected: DELETE removes rows from a buffer and a read empties it, so a count does not identify the rows |
+| Copy a small buffer, and write a large one | Chosen. A copy has at most 64 KiB, and only the first 64 open savepoints copy, which bounds their memory |
+
+Blocks that a rollback discards are in no statement. They become garbage when the transaction ends, as after an abort.
+
+An error used to abort the transaction at once. With a savepoint it cannot, and a cursor then outlives its own error. Its
+next fetch could look like the end of its rows, so a failed portal refuses to run.
+
+## REPEATABLE READ
+
+Catalog states are immutable, so the transaction keeps the state of its first query and pins the blocks of all tables.
+Appends commute, so they need no check for conflicts. Two things cannot honour the snapshot and are refused:
+
+- DELETE commits a range of keys, which would also remove rows that others added after the snapshot.
+- Searches and forecasts read the newest rows and models through their own path.
+
+SERIALIZABLE would need a record of what each transaction read. No client needs it to connect, so it is refused.

@@ -1,0 +1,133 @@
+package io.arimadb.sql.session;
+
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlTestBase;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Savepoints and REPEATABLE READ. */
+class SavepointTest extends SqlTestBase {
+    /** Compares random writes and savepoints with a list. Few steps read, since a read empties the write buffer. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void commitsExactlyTheWritesThatWereNotRolledBack(long seed) throws SQLException {
+        Random random = new Random(seed);
+        List<Long> keys = new ArrayList<>();
+        List<List<Long>> savedKeys = new ArrayList<>();
+        execute("CREATE TABLE t (ts bigint); BEGIN");
+        for (int step = 0; step < 150; step++) {
+            long key = random.nextInt(50);
+            int index = random.nextInt(Math.max(1, savedKeys.size()));
+            switch (savedKeys.isEmpty() ? 0 : random.nextInt(14)) {
+                case 0, 1, 2 -> {
+                    execute("SAVEPOINT s" + savedKeys.size());
+                    savedKeys.add(List.copyOf(keys));
+                }
+                case 3 -> {
+                    execute("RELEASE s" + index);
+                    savedKeys.subList(index, savedKeys.size()).clear();
+                }
+                case 4, 5 -> {
+                    if (random.nextBoolean()) {
+                        assertSqlError(
+                                "22P02", () -> execute("INSERT INTO t VALUES (1); DROP TABLE t; SELECT 'x'::int"));
+                    }
+                    execute("ROLLBACK TO s" + index);
+                    savedKeys.subList(index + 1, savedKeys.size()).clear();
+                    keys = new ArrayList<>(savedKeys.getLast());
+                }
+                case 6 -> {
+                    int previousCount = keys.size();
+                    keys.removeIf(stored -> stored >= key && stored <= key + 9);
+                    assertThat(execute("DELETE FROM t WHERE ts BETWEEN %d AND %d".formatted(key, key + 9)))
+                            .isEqualTo(previousCount - keys.size());
+                }
+                case 7 -> {
+                    execute("INSERT INTO t SELECT generate_series(1, 10000)");
+                    LongStream.rangeClosed(1, 10_000).forEach(keys::add);
+                }
+                case 8 ->
+                    assertThat(queryRows("SELECT count(*) FROM t")).containsExactly(Integer.toString(keys.size()));
+                default -> {
+                    execute("INSERT INTO t VALUES (%d)".formatted(key));
+                    keys.add(key);
+                }
+            }
+        }
+        execute("COMMIT");
+
+        assertThat(queryRows("SELECT ts FROM t ORDER BY ts"))
+                .isEqualTo(keys.stream().sorted().map(String::valueOf).toList());
+    }
+
+    @Test
+    void restoresTablesSettingsAndCursors() throws SQLException {
+        execute(
+                "BEGIN; DECLARE kept CURSOR FOR SELECT generate_series(1, 3); SAVEPOINT a; SET TIME ZONE 'Europe/Berlin'; SAVEPOINT a");
+        execute("CREATE TABLE t (ts bigint); DECLARE closed CURSOR FOR SELECT 1; FETCH kept; RELEASE a; ROLLBACK TO a");
+
+        assertThat(queryRows("SHOW TIME ZONE")).containsExactly("UTC");
+        assertThat(queryRows("FETCH kept")).containsExactly("2");
+        assertSqlError("34000", () -> execute("FETCH closed"));
+        assertSqlError("3B001", () -> execute("ROLLBACK TO b"));
+        assertSqlError("25P02", () -> execute("RELEASE a"));
+        execute("ROLLBACK TO a; COMMIT");
+        assertSqlError("42P01", () -> execute("TABLE t"));
+        assertSqlError("25P01", () -> execute("SAVEPOINT a"));
+    }
+
+    @Test
+    void doesNotCommitAFailedBlockOrResumeAFailedCursor() throws SQLException {
+        execute("BEGIN; CREATE TABLE t (ts bigint)");
+        execute(
+                "DECLARE c CURSOR FOR SELECT 1 / (g - 3000000) FROM generate_series(1, 3000000) g WHERE g % 10 = 0; SAVEPOINT a");
+        assertSqlError("22012", () -> execute("FETCH ALL FROM c"));
+        execute("ROLLBACK TO a");
+        assertSqlError("55000", () -> execute("FETCH c"));
+        execute("COMMIT");
+
+        assertSqlError("42P01", () -> execute("TABLE t"));
+    }
+
+    @Test
+    void readsOneSnapshotInRepeatableRead() throws SQLException {
+        execute(
+                "CREATE TABLE t (ts bigint); CREATE TABLE u (ts bigint); INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)");
+        execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+        try (Connection writer = EmbeddedCluster.getShared().connect()) {
+            execute(writer, "DELETE FROM t; INSERT INTO t VALUES (2); DROP TABLE u");
+        }
+        execute("INSERT INTO t VALUES (3); SAVEPOINT a");
+
+        assertThat(queryRows("SELECT ts FROM t UNION ALL TABLE u ORDER BY 1")).containsExactly("1", "1", "3");
+        for (String sql : List.of("DELETE FROM t", "SELECT * FROM arima_forecast(1, 1)")) {
+            assertSqlError("0A000", () -> execute(sql)).hasMessageContaining("REPEATABLE READ");
+            execute("ROLLBACK TO a");
+        }
+        assertSqlError("25001", () -> execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED"));
+        execute("ROLLBACK TO a; COMMIT");
+        assertThat(queryRows("SELECT ts FROM t ORDER BY 1")).containsExactly("2", "3");
+        assertThat(queryRows("SHOW transaction_isolation")).containsExactly("read committed");
+    }
+
+    @Test
+    void appliesADefaultIsolationLevelFromTheNextTransaction() throws SQLException {
+        execute("BEGIN; SELECT 1");
+        execute("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+        assertThat(queryRows("SHOW transaction_isolation")).containsExactly("read committed");
+        execute("COMMIT");
+
+        assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_REPEATABLE_READ);
+        assertSqlError("22023", () -> execute("SET default_transaction_isolation = 'serializable'"));
+    }
+}
