@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Runs jobs on the workers that hold their chunks, whatever fails. Thread-safe. */
@@ -112,6 +113,11 @@ public final class ChunkDispatcher implements AutoCloseable {
                     return List.of(results);
                 },
                 directExecutor());
+    }
+
+    /** Returns the id of a live worker that is known to hold {@code chunk}. */
+    public Optional<Integer> findHolder(Chunk chunk) {
+        return placement.findHolder(chunk, cluster.getWorkers());
     }
 
     /** Cancels the running builds. */

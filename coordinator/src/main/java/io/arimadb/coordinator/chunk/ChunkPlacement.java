@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -73,6 +74,12 @@ final class ChunkPlacement {
     boolean areAllHeld(List<Chunk> chunks, WorkerSet workers) {
         synchronized (registry) {
             return chunks.stream().noneMatch(chunk -> chunk.getHolders(workers).isEmpty());
+        }
+    }
+
+    Optional<Integer> findHolder(Chunk chunk, WorkerSet workers) {
+        synchronized (registry) {
+            return chunk.getHolders(workers).stream().findFirst();
         }
     }
 

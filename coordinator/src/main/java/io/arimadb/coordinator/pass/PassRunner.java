@@ -11,6 +11,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -21,6 +22,7 @@ import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.PassInput;
+import io.arimadb.rpc.proto.PeerRead;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ValueSlice;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -33,15 +35,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Computes on the chunks of one series. Thread-safe. */
 public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, ChunkSequence sequence, long epoch) {
     private static final AtomicLong PASS_SEQUENCE = new AtomicLong();
 
+    /** A summary's history of at least this length goes from worker to worker. The coordinator caches shorter ones. */
+    private static final int MIN_PEER_HISTORY_LENGTH = 1 << 13;
+
     /** One result for each task of a pass. */
     public record PassResult(List<TaskResult> results, PassReport report) {}
+
+    private record Read(Chunk chunk, ChunkItem item) {}
 
     /** Runs all {@code tasks} in one scan of every chunk. Canceling the future cancels the pass. */
     public ListenableFuture<PassResult> startPass(List<PassTask> tasks) {
@@ -58,8 +69,17 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 .build();
         Handoffs handoffs = new Handoffs(tasks);
         int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
+        // Each chunk gets one attempt with peer reads. After that, the coordinator's reads cope with any failure.
+        Set<Integer> peerReadIndexes = ConcurrentHashMap.newKeySet();
+        IntPredicate readsFromPeers =
+                index -> ChunkOperations.isSummary(tasks.getFirst().task()) && peerReadIndexes.add(index);
         PassJob job = new PassJob(
-                passId, sequence, handoffs, windowLength, tree, indexes -> createRequest(tasks, handoffs, indexes));
+                passId,
+                sequence,
+                handoffs,
+                windowLength,
+                tree,
+                indexes -> createRequest(tasks, handoffs, indexes, readsFromPeers));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {
@@ -83,7 +103,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 context,
                 sequence.getChunks(),
                 indexes -> Futures.transformAsync(
-                        createRequest(List.of(task), new Handoffs(List.of(task)), indexes),
+                        createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> false),
                         request -> scheduler.startBlockingCall(() -> addOutputTargets(request, targetSupplier)),
                         directExecutor()));
         return Blocking.awaitOrCancel(results).stream()
@@ -104,9 +124,16 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     }
 
     private ListenableFuture<ByteString> startRead(long firstRowIndex, int count) {
+        List<Read> reads = listReads(firstRowIndex, count);
+        return Futures.transform(
+                dispatcher.startReads(context, Lists.transform(reads, Read::chunk), Lists.transform(reads, Read::item)),
+                results -> ByteString.copyFrom(Lists.transform(results, ChunkItemResult::getValues)),
+                directExecutor());
+    }
+
+    private List<Read> listReads(long firstRowIndex, int count) {
         Objects.checkFromIndexSize(firstRowIndex, count, sequence.getRowCount());
-        List<Chunk> chunks = new ArrayList<>();
-        List<ChunkItem> items = new ArrayList<>();
+        List<Read> reads = new ArrayList<>();
         long endRowIndex = firstRowIndex + count;
         for (long rowIndex = firstRowIndex; rowIndex < endRowIndex; ) {
             int chunkIndex = sequence.findChunkIndex(rowIndex);
@@ -114,17 +141,14 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             ValueSlice.Builder slice = ValueSlice.newBuilder()
                     .setFirstIndex((int) (rowIndex - sequence.getFirstRowIndex(chunkIndex)))
                     .setCount((int) (sliceEnd - rowIndex));
-            chunks.add(sequence.getChunks().get(chunkIndex));
-            items.add(sequence.getReference(chunkIndex)
+            ChunkItem item = sequence.getReference(chunkIndex)
                     .createItem()
                     .setRead(slice)
-                    .build());
+                    .build();
+            reads.add(new Read(sequence.getChunks().get(chunkIndex), item));
             rowIndex = sliceEnd;
         }
-        return Futures.transform(
-                dispatcher.startReads(context, chunks, items),
-                results -> ByteString.copyFrom(Lists.transform(results, ChunkItemResult::getValues)),
-                directExecutor());
+        return reads;
     }
 
     /**
@@ -132,7 +156,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
      * needs its history sent; the worker has the rest.
      */
     private ListenableFuture<ProcessChunksRequest.Builder> createRequest(
-            List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes) {
+            List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes, IntPredicate readsFromPeers) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         int historyLength = 0;
         for (PassTask task : tasks) {
@@ -154,7 +178,13 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                     .setPass(pass)
                     .build();
             int sentHistoryLength = hasPredecessor ? 0 : historyLength;
-            items.add(sentHistoryLength == 0 ? Futures.immediateFuture(item) : addHistory(item, historyLength));
+            if (sentHistoryLength == 0) {
+                items.add(Futures.immediateFuture(item));
+            } else if (historyLength >= MIN_PEER_HISTORY_LENGTH && readsFromPeers.test(index)) {
+                items.add(addPeerReads(item, historyLength));
+            } else {
+                items.add(addHistory(item, historyLength));
+            }
             byteCount += item.getSerializedSize() + (long) sentHistoryLength * Double.BYTES;
             if (byteCount >= ChunkLimits.TARGET_MESSAGE_BYTES) {
                 break;
@@ -162,6 +192,22 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             previousIndex = index;
         }
         return Futures.transform(Scheduler.collectResults(items), request::addAllItems, directExecutor());
+    }
+
+    /** Sends the history itself if part of it has no live holder. */
+    private ListenableFuture<ChunkItem> addPeerReads(ChunkItem item, int historyLength) {
+        long endRowIndex = item.getPass().getFirstRowIndex();
+        int count = (int) Math.min(endRowIndex, historyLength);
+        PassInput.Builder pass = item.getPass().toBuilder();
+        for (Read read : listReads(endRowIndex - count, count)) {
+            Optional<Integer> holderId = dispatcher.findHolder(read.chunk());
+            if (holderId.isEmpty()) {
+                return addHistory(item, historyLength);
+            }
+            pass.addHistoryReads(
+                    PeerRead.newBuilder().setWorkerId(holderId.get()).setItem(read.item()));
+        }
+        return Futures.immediateFuture(item.toBuilder().setPass(pass).build());
     }
 
     /** Reads a rounded-up length, so that passes with different history lengths share the cached values. */

@@ -91,8 +91,10 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(
                     observer,
-                    () -> new ChunkProcessor(store, statistics, executor, blockWriter, request)
-                            .process(reservation, budget.getMaxShareBytes() / 2));
+                    () -> PeerHistories.addHistories(peers, request)
+                            .map(completed -> new ChunkProcessor(store, statistics, executor, blockWriter, completed)
+                                    .process(reservation, budget.getMaxShareBytes() / 2))
+                            .orElse(ProcessChunksResponse.getDefaultInstance()));
         }
     }
 

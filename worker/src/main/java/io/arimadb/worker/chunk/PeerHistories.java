@@ -1,0 +1,57 @@
+package io.arimadb.worker.chunk;
+
+import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.PeerRead;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the long histories of a pass from the workers that hold them, which spares the coordinator's link. */
+final class PeerHistories {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerHistories.class);
+
+    /** The coordinator can route around a paused or busy peer, so the request soon returns to it. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+    private PeerHistories() {}
+
+    /** Returns {@code request} with its histories, or nothing if a peer did not supply one. */
+    static Optional<ProcessChunksRequest> addHistories(ChunkClient peers, ProcessChunksRequest request) {
+        if (request.getItemsList().stream().allMatch(item -> item.getPass().getHistoryReadsCount() == 0)) {
+            return Optional.of(request);
+        }
+        ProcessChunksRequest.Builder completed = request.toBuilder();
+        for (ChunkItem.Builder item : completed.getItemsBuilderList()) {
+            for (PeerRead read : item.getPass().getHistoryReadsList()) {
+                Optional<ByteString> values = readValues(peers, request.getQueueKey(), read);
+                if (values.isEmpty()) {
+                    return Optional.empty();
+                }
+                item.getPassBuilder().setHistory(item.getPass().getHistory().concat(values.get()));
+            }
+        }
+        return Optional.of(completed.build());
+    }
+
+    private static Optional<ByteString> readValues(ChunkClient peers, String queueKey, PeerRead read) {
+        ProcessChunksRequest request = ProcessChunksRequest.newBuilder()
+                .setQueueKey(queueKey)
+                .addItems(read.getItem())
+                .build();
+        try {
+            ProcessChunksResponse response = peers.call(
+                    read.getWorkerId(),
+                    stub -> stub.withDeadlineAfter(READ_TIMEOUT).processChunks(request));
+            return response.getResultsList().stream().findFirst().map(result -> result.getValues());
+        } catch (ArimadbException e) {
+            LOGGER.debug("Reading a history from worker {} failed: {}", read.getWorkerId(), e.getMessage());
+            return Optional.empty();
+        }
+    }
+}
