@@ -28,6 +28,9 @@ final class FixedStarts {
 
     static List<double[]> listPoints(Order order, int dimension) {
         List<double[]> points = new ArrayList<>();
+        if (NestedOrders.isVeryHigh(order)) {
+            return points;
+        }
         Order.Factor factor = order.factors().getFirst();
         boolean convex = order.getMaLag() == 0 && order.getArPolynomials().size() <= 1;
         int count = order.getArLag() + order.getMaLag() > MAX_LAG_FOR_ALL_PATTERNS

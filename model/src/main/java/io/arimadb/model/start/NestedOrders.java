@@ -10,7 +10,16 @@ final class NestedOrders {
     /** Above this degree, fitting every lower one would cost too much. */
     private static final int MAX_STEPWISE_DEGREE = 8;
 
+    /** Above this many coefficients, one run of the optimizer takes seconds. */
+    private static final int MAX_ORDINARY_COEFFICIENT_COUNT = 40;
+
     private NestedOrders() {}
+
+    /** Returns whether {@code order} starts only from the orders that lack one of its MA polynomials altogether. */
+    static boolean isVeryHigh(Order order) {
+        return order.getCoefficientCount() > MAX_ORDINARY_COEFFICIENT_COUNT
+                && order.factors().stream().anyMatch(factor -> factor.q() > MAX_STEPWISE_DEGREE);
+    }
 
     /** Returns one order for each MA polynomial. Each has the conditioning rows of {@code order}. */
     static List<Order> listWithSmallerQ(Order order) {
@@ -18,7 +27,7 @@ final class NestedOrders {
         for (int i = 0; i < order.factors().size(); i++) {
             Factor factor = order.factors().get(i);
             if (factor.q() > 0) {
-                int q = factor.q() > MAX_STEPWISE_DEGREE ? factor.q() / 2 : factor.q() - 1;
+                int q = isVeryHigh(order) ? 0 : factor.q() > MAX_STEPWISE_DEGREE ? factor.q() / 2 : factor.q() - 1;
                 nested.add(replaceDegrees(order, i, factor.p(), q));
             }
         }

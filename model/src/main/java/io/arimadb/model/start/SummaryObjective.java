@@ -21,6 +21,9 @@ final class SummaryObjective {
     /** Up to this many rows, the recurrence is as fast as the modal form. */
     private static final int MAX_RECURRENCE_ROW_COUNT = 1024;
 
+    /** Above this, {@link ShiftedDerivatives} replaces the recurrence, whose Hessian takes quadratic time for each row. */
+    private static final int MAX_RECURRENCE_COEFFICIENT_COUNT = 40;
+
     /** The rounding error of a lagged product, relative to the energy of the series. */
     private static final double PRODUCT_ERROR = 1e-15;
 
@@ -126,6 +129,12 @@ final class SummaryObjective {
     }
 
     private Quadratic evaluateRows(double[] values, double[] coefficients) {
+        Factor factor = order.factors().getFirst();
+        if (order.getCoefficientCount() > MAX_RECURRENCE_COEFFICIENT_COUNT
+                && !order.isSeasonal()
+                && Math.min(factor.p(), factor.q()) > 0) {
+            return ShiftedDerivatives.evaluate(values, factor, coefficients);
+        }
         Evaluation evaluation = new SequentialObjective(MemorySegment.ofArray(values), order)
                 .evaluate(coefficients, DerivativeOrder.HESSIAN);
         return new Quadratic(evaluation.sse(), evaluation.gradient(), evaluation.hessian());

@@ -120,6 +120,22 @@ class SummaryObjectiveTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1, 0, 50", "30, 15, 1, 61", "4, 40, 1, 3000", "64, 64, 0, 500"})
+    void shiftedDerivativesMatchTheRecurrence(int p, int q, int meanCount, int rowCount) {
+        Order order = Order.of(p, 0, q);
+        double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
+        double[] coefficients =
+                new Random(2).doubles((long) p + q + meanCount, -0.1, 0.1).toArray();
+
+        Quadratic actual = ShiftedDerivatives.evaluate(values, order.factors().getFirst(), coefficients);
+
+        assertExact(
+                new Estimate(actual, Accuracy.EXACT, 0),
+                evaluateRows(values, order, coefficients),
+                coefficients.length);
+    }
+
     @Test
     void rootBeyondTheLagsAndAwayFromOneIsNotEvaluated() {
         SummaryObjective objective =
