@@ -62,6 +62,15 @@ A correction in the middle recomputes one segment. Workers cache each tile's pro
 at 2^18 lags it takes 50 tiles' transforms on each of three or four workers. A tile of 596,000 rows takes 4.5, 11 and 28 ms of CPU at the
 three levels, which is 0.2, 0.6 and 1.4 s a worker. The link cost more than that, so the transforms were left alone.
 
+At psql, with three worker processes and 3e7 rows of feeders on a shared machine, in seconds:
+
+| Orders | Warm | After an append | After a correction |
+|---|---|---|---|
+| `(2..3,0..2,1..2)` | 0.17 to 0.19 | 0.31 to 0.40 | 0.39 |
+| `(2,0,1)(1,0,1)[48](0,1,1)[336]` | 0.40 to 0.57 | 0.84 | |
+
+With one of the three workers paused, the first search of the second order took 9.8 s and gave the usual result.
+
 ## Long seasonal lags
 
 **Problem.** The start of `(2,0,1)(1,0,1)[48](0,1,1)[336]` took 3.4 s of CPU on 5e6 rows of feeders. Its weekly MA
