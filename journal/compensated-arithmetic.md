@@ -59,10 +59,14 @@ errors of the sums as independent, but those of the MA gradient are lags of one 
 | A first step below a tenth of the tolerance confirms an exact start | (5,2,3) loses its 2 compensated passes; all of `(2..5,2,2..3)` take 2 passes |
 | Compensated evaluations take the summary's Hessian | (3,1,2) on 1e7 rows of white noise takes 3 gradients instead of 2 Hessians; not timed |
 
-The confirmation is evidence, not a bound. If the start and the rows were both wrong by more than 1e-6 along one direction,
-they would cancel that closely in about 1% of fits. The survey found no difference afterwards: 6,792 pairs, at most 1.3e-7.
-An error model with the covariance of the Hessian's MA block would be a bound, and would also serve fits that need a step,
-such as over-differenced orders with q = 2. It was not built.
+Agreement alone was not enough, although the survey found no difference in 6,792 pairs. The two errors lie along one
+direction, so they can cancel: on 1e5 rows of white noise, the sequential fit of (2,2,3) confirmed a start that was 1.35e-6 from
+the minimum. A confirmation now also needs an estimate that treats the errors as correlated: each standard error times the
+relative error of the filters, at their peak gain. That is 0.4 of the tolerance for the (5,2,3) above, and 40 seeds of the
+failing case then agreed exactly.
+
+The same estimate might replace the independent one for fits that need a step, such as (3,1,2) on white noise, which takes 12
+passes on 5e7 rows. That was not tried.
 
 ## Result
 

@@ -82,9 +82,11 @@ public final class RowIteration {
         AtomicBoolean isWellConditioned = new AtomicBoolean();
         NewtonOptimizer.Result minimum = NewtonOptimizer.minimize(
                 objective, transform, startPoint, Math.min(maxStepCount, MAX_DOUBLE_STEP_COUNT), step -> {
-                    boolean isAccurate =
-                            (confirmation != null && objective.isAtSummaryStart() && confirmation.isConfirmedBy(step))
-                                    || check.test(step);
+                    boolean isAccurate = (confirmation != null
+                                    && objective.isAtSummaryStart()
+                                    && confirmation.isConfirmedBy(step)
+                                    && check.isCorrelatedErrorNegligible(step))
+                            || check.test(step);
                     isWellConditioned.set(!isAccurate && check.isWellConditioned(step));
                     return isAccurate;
                 });

@@ -23,14 +23,17 @@ import org.junit.jupiter.api.Test;
 
 /** Iterates on an objective whose boundary mismatch in doubles always fails the rounding check. */
 class RowIterationTest {
-    private static final Order ORDER = Order.of(2, 0, 2);
+    private static final Order ORDER = Order.of(2, 0, 0);
 
-    private final double[] values = TestSeries.simulateArma22(20_000, 1);
+    private final double[] values = TestSeries.simulateArma(20_000, 1, List.of(1.49, -0.495), List.of());
     private final ChunkedSeries tiles = LocalSeries.of(values, 1).getCanonical();
-    private final SummaryLevels levels = new SummaryLevels(tiles, ORDER, true);
-    private final Start start = new StartingRule(FitOptions.DEFAULT).findStart(tiles, ORDER);
+    private final SummaryLevels levels = new SummaryLevels(tiles, ORDER, false);
+    private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false)).findStart(tiles, ORDER);
     private final List<Precision> precisions = new ArrayList<>();
     private final List<DerivativeOrder> derivativeOrders = new ArrayList<>();
+
+    /** Too large for the sums to have it as independent errors, but not as correlated ones. */
+    private double boundaryMismatch = 2e-6;
 
     @Test
     void confirmedStartTakesOneEvaluationInDoubles() {
@@ -54,9 +57,16 @@ class RowIterationTest {
     @Test
     void displacedStartIsNotConfirmed() {
         double[] point = start.point().clone();
-        point[0] += 1e-6;
+        point[1] += 1e-6;
         assertThat(minimizeFrom(point, createConfirmation(1))).isNotEqualTo(point);
         assertThat(precisions).startsWith(DOUBLE, COMPENSATED);
+    }
+
+    @Test
+    void agreementDoesNotConfirmTheStartIfRoundingCouldHaveCausedIt() {
+        boundaryMismatch = 1e-4;
+        minimizeFrom(start.point(), createConfirmation(1));
+        assertThat(precisions).containsExactly(DOUBLE, COMPENSATED);
     }
 
     private StartConfirmation createConfirmation(double sumFactor) {
@@ -74,7 +84,7 @@ class RowIterationTest {
                     exact.preciseGradient(),
                     exact.preciseHessian(),
                     exact.lastResiduals(),
-                    precision == DOUBLE ? 1e-3 : 0);
+                    precision == DOUBLE ? boundaryMismatch : 0);
         };
         RowIteration.Result result = RowIteration.minimize(
                 _ -> objective,

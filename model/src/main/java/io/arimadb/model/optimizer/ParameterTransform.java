@@ -173,6 +173,23 @@ public final class ParameterTransform {
         return gain;
     }
 
+    /** Returns the product of the MA filters' gains, each at the frequency 0 or pi, where it is larger. */
+    double computeMaPeakGain(double[] point) {
+        double[] coefficients = toCoefficients(point);
+        double gain = 1;
+        for (Polynomial polynomial : maPolynomials) {
+            double[] theta = polynomial.copyFrom(coefficients);
+            double valueAtOne = 1;
+            double valueAtMinusOne = 1;
+            for (int i = 0; i < theta.length; i++) {
+                valueAtOne += theta[i];
+                valueAtMinusOne += i % 2 == 0 ? -theta[i] : theta[i];
+            }
+            gain /= Math.min(Math.abs(valueAtOne), Math.abs(valueAtMinusOne));
+        }
+        return gain;
+    }
+
     /** Returns the root mean square of the differenced series minus the mean of the model at {@code point}. */
     double computeCenteredMagnitude(double[] point) {
         return StrictMath.hypot(standardDeviation, hasMean() ? point[meanIndex] * standardDeviation : sampleMean);

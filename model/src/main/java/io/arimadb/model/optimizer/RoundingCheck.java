@@ -59,11 +59,33 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         return SUMMATION_ERROR * computeSensitivity(step).curvature <= MAX_CURVATURE_ERROR;
     }
 
+    /**
+     * A weaker test than {@link #test}, for a minimum that is also confirmed. Errors that the MA filters amplify are slow
+     * signals, like the derivatives, so they move a coefficient by about their relative size times its standard error.
+     */
+    public boolean isCorrelatedErrorNegligible(Step step) {
+        LocalModel model = step.model();
+        double signalError = estimateSumError(model)
+                + ROUNDING_ERROR * computeCancellation(model) * transform.computeMaPeakGain(model.getPoint());
+        double[] coefficients = transform.toCoefficients(model.getPoint());
+        return IntStream.range(0, coefficients.length).allMatch(i -> {
+            double variance = Math.abs(model.predictCoefficientChange(solveForCoefficient(step, i), i)
+                            .hi())
+                    / rowCount;
+            return signalError * Math.sqrt(variance)
+                    <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i));
+        });
+    }
+
+    private double computeCancellation(LocalModel model) {
+        double residualMagnitude = Math.sqrt(model.getSumOfSquares().value() / rowCount);
+        return 1 + transform.computeCenteredMagnitude(model.getPoint()) / residualMagnitude;
+    }
+
     /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */
     private double estimateSumError(LocalModel model) {
-        double residualMagnitude = Math.sqrt(model.getSumOfSquares().value() / rowCount);
-        double cancellation = 1 + transform.computeCenteredMagnitude(model.getPoint()) / residualMagnitude;
-        double filterError = ROUNDING_ERROR * cancellation * transform.computeMaNoiseGain(model.getPoint());
+        double filterError =
+                ROUNDING_ERROR * computeCancellation(model) * transform.computeMaNoiseGain(model.getPoint());
         return SUMMATION_ERROR + filterError + boundaryMismatch.getAsDouble();
     }
 
