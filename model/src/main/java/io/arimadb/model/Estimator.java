@@ -83,21 +83,21 @@ public final class Estimator {
             FitListener listener,
             boolean isCanonical,
             Function<PassListener, Objective> rowsFactory) {
-        listener.onPhase("summarizing");
+        listener.onPhase(FitPhase.SUMMARIZING);
         SummaryLevels levels = new SummaryLevels(tiles, order, options.includesMean(order));
         SeriesSummary summary = levels.getSummary();
         SeriesChecks.checkVariation(summary, order);
         ParameterTransform transform = levels.getTransform();
         long rowCount = tiles.getRowCount();
         if (options.initialValues() == InitialValues.ZERO) {
-            listener.onPhase("iterating");
+            listener.onPhase(FitPhase.ITERATING);
             double[] zero = new double[transform.getDimension()];
             RowIteration.Result result =
                     RowIteration.minimize(rowsFactory, rowCount, transform, zero, HessianSource.NONE, listener);
             return createModel(order, levels, rowCount, result, 0);
         }
         Start start = startingRule.findStart(tiles, order);
-        listener.onPhase("iterating");
+        listener.onPhase(FitPhase.ITERATING);
         HessianSource hessians = levels.getHessianSource(start);
         int earlierPassCount = 0;
         if (isCanonical || start.isExact()) {

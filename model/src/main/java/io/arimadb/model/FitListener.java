@@ -4,8 +4,8 @@ package io.arimadb.model;
 public interface FitListener {
     FitListener NONE = new FitListener() {};
 
-    /** Called when the fit enters {@code phase}: "summarizing" or "iterating". */
-    default void onPhase(String phase) {}
+    /** Called when the fit enters {@code phase}. */
+    default void onPhase(FitPhase phase) {}
 
     /**
      * Called after each pass that evaluates the objective on the rows.

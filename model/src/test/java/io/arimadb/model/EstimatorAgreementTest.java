@@ -136,10 +136,9 @@ class EstimatorAgreementTest {
 
     /** The steady form's derivatives assume true start states. From wrong ones, the fit may not converge at all. */
     private static ChunkTask disableSteadyForm(ChunkTask chunkTask) {
-        RecurrenceTask task = RecurrenceTask.fromChunkTask(chunkTask);
+        RecurrenceTask task = (RecurrenceTask) chunkTask;
         return new RecurrenceTask(
-                        task.recurrence(), task.seriesRowCount(), task.seriesRowCount(), task.seeding(), task.output())
-                .toChunkTask();
+                task.recurrence(), task.seriesRowCount(), task.seriesRowCount(), task.seeding(), task.output());
     }
 
     private static void assertAgreement(double[] values, String order, FitOptions options, int... chunkCounts) {

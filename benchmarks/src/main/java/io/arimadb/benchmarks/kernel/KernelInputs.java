@@ -37,8 +37,7 @@ final class KernelInputs {
     /** Returns the input of a chunk in the middle of a long series. */
     static TaskInput createInput(Order order, DerivativeOrder derivativeOrder, Seeding seeding) {
         Recurrence recurrence = new Recurrence(order, createCoefficients(order), derivativeOrder);
-        ChunkTask task =
-                RecurrenceTask.of(recurrence, SERIES_ROW_COUNT, seeding).toChunkTask();
+        ChunkTask task = RecurrenceTask.of(recurrence, SERIES_ROW_COUNT, seeding);
         return new TaskInput(task, SERIES_ROW_COUNT / 2, createValues(task.historyLength()), new double[0]);
     }
 }

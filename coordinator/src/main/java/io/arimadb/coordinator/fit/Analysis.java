@@ -146,11 +146,14 @@ final class Analysis {
         }
         FittedModel model = getFit().model();
         TableSeries rows = series.hasGaps() ? series.markGaps(Forecaster.getPeriod(model)) : series;
-        ResidualPlan plan = series.hasGaps()
-                ? new ResidualPlan(GapResiduals.createTask(model, rows.getRowCount()), List.of())
-                : ResidualPlan.prepare(series, order, model.coefficients());
-        return AnalysisResponse.newBuilder()
-                .addAllBlocks(rows.writeOutputs(plan.task(), plan.chunkInputs(), targetSupplier))
+        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
+        if (series.hasGaps()) {
+            GapResiduals task = GapResiduals.createTask(model, rows.getRowCount());
+            return response.addAllBlocks(rows.writeOutputs(task, List.of(), targetSupplier))
+                    .build();
+        }
+        ResidualPlan plan = ResidualPlan.prepare(series, order, model.coefficients());
+        return response.addAllBlocks(rows.writeOutputs(plan.task(), plan.chunkInputs(), targetSupplier))
                 .build();
     }
 

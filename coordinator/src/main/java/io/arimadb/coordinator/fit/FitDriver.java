@@ -39,7 +39,6 @@ import org.slf4j.LoggerFactory;
  * replays each unfinished fit from its first step, on the same pinned snapshot.
  */
 final class FitDriver implements AutoCloseable {
-    static final String QUEUED_PHASE = "queued";
     private static final Logger LOGGER = LoggerFactory.getLogger(FitDriver.class);
 
     private final Catalog catalog;

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.model.FitPhase;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -28,7 +29,7 @@ final class FitListing {
                 request.getSearchIdsCount() == 0 ? Optional.empty() : driver.fetchProgress(request.build());
         progressByFitId = progress.map(ProgressResponse::getFitsMap).orElse(Map.of());
         defaultProgress = ProgressResponse.Fit.newBuilder()
-                .setPhase(progress.isPresent() ? FitDriver.QUEUED_PHASE : "waiting for the leader")
+                .setPhase(progress.isPresent() ? FitPhase.QUEUED.getDescription() : "waiting for the leader")
                 .build();
     }
 

@@ -7,6 +7,7 @@ import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
+import io.arimadb.model.FitPhase;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Forecaster;
@@ -34,7 +35,7 @@ final class RunningFit implements FitListener {
     private final CommonRows commonRows;
     private final Queue<StoredPass> passes = EvictingQueue.create(MAX_STORED_PASS_COUNT);
     private final StoredPass.Builder nextPass = StoredPass.newBuilder().setPass(1);
-    private volatile String phase = FitDriver.QUEUED_PHASE;
+    private volatile FitPhase phase = FitPhase.QUEUED;
 
     RunningFit(long fitId, Order order, CommonRows commonRows) {
         this.fitId = fitId;
@@ -52,7 +53,7 @@ final class RunningFit implements FitListener {
 
     FitOutcome fitModel(TableSeries series, Estimator estimator) {
         try {
-            phase = "fitting";
+            phase = FitPhase.FITTING;
             FittedModel model = series.getPlan().adjustRowCount(estimator.fitOrder(series, order, this));
             FitResult result = new FitResult(
                     model,
@@ -88,11 +89,13 @@ final class RunningFit implements FitListener {
     }
 
     synchronized ProgressResponse.Fit.Builder getProgress(boolean includePasses) {
-        return ProgressResponse.Fit.newBuilder().setPhase(phase).addAllPasses(includePasses ? passes : List.of());
+        return ProgressResponse.Fit.newBuilder()
+                .setPhase(phase.getDescription())
+                .addAllPasses(includePasses ? passes : List.of());
     }
 
     @Override
-    public void onPhase(String newPhase) {
+    public void onPhase(FitPhase newPhase) {
         phase = newPhase;
     }
 
@@ -106,7 +109,7 @@ final class RunningFit implements FitListener {
     }
 
     private synchronized FitOutcome.Builder buildOutcome(StoredFit fit) {
-        phase = "committing";
+        phase = FitPhase.COMMITTING;
         return FitOutcome.newBuilder()
                 .setFitId(fitId)
                 .setResult(fit.toBuilder().addAllPasses(passes).build().toByteString());

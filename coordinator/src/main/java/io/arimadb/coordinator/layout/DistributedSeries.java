@@ -10,7 +10,6 @@ import io.arimadb.coordinator.pass.PassTask;
 import io.arimadb.coordinator.pass.SegmentedPass;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.SeriesPlan;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.StatisticKey;
@@ -105,9 +104,7 @@ final class DistributedSeries implements TableSeries {
         return callWithMemory(
                 "a pass",
                 size.byteCount(),
-                () -> ChunkOperations.isSummary(task)
-                        ? runSummaryTask(passTask)
-                        : shared.batcher.runTask(passTask, reportListener));
+                () -> task.isSummary() ? runSummaryTask(passTask) : shared.batcher.runTask(passTask, reportListener));
     }
 
     @Override

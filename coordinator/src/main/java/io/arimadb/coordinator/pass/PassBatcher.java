@@ -2,7 +2,6 @@ package io.arimadb.coordinator.pass;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.TaskResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +40,7 @@ public final class PassBatcher {
 
     public TaskResult runTask(PassTask task, Consumer<PassReport> reportListener) {
         // Only evaluations share a scan. Other fits usually wait for a summary's result, so they would never join it.
-        if (task.task().operation() != ChunkOperations.EVALUATE) {
+        if (!task.task().isEvaluation()) {
             PassResult result = Blocking.awaitOrCancel(runner.startPass(List.of(task)));
             reportListener.accept(result.report());
             return result.results().getFirst();

@@ -11,12 +11,12 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
@@ -71,8 +71,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
         // Each chunk gets one attempt with peer reads. After that, the coordinator's reads cope with any failure.
         Set<Integer> peerReadIndexes = ConcurrentHashMap.newKeySet();
-        IntPredicate readsFromPeers =
-                index -> ChunkOperations.isSummary(tasks.getFirst().task()) && peerReadIndexes.add(index);
+        IntPredicate readsFromPeers = index -> tasks.getFirst().task().isSummary() && peerReadIndexes.add(index);
         PassJob job = new PassJob(
                 passId,
                 sequence,
@@ -160,7 +159,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         int historyLength = 0;
         for (PassTask task : tasks) {
-            request.addTasks(ChunkMessages.toMessage(task.task()));
+            request.addTasks(TaskMessages.toMessage(task.task()));
             historyLength = Math.max(historyLength, task.task().historyLength());
         }
         List<ListenableFuture<ChunkItem>> items = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.pass;
 
 import com.google.common.math.IntMath;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskSize;
 import io.arimadb.model.summary.SummaryTask;
@@ -20,13 +19,15 @@ public record PassSize(long byteCount, int windowLength) {
     /** Halves the window until the sums and histories in flight take at most {@code targetBytes}. */
     public static PassSize estimate(
             ChunkTask task, List<double[]> chunkInputs, int chunkCount, int workerCount, long targetBytes) {
-        TaskSize size = ChunkOperations.estimateSize(task, chunkCount, 0);
+        TaskSize size = task.estimateSize(chunkCount, 0);
         long inputBytes = chunkInputs.stream()
                 .mapToLong(input -> (long) input.length * Double.BYTES)
                 .sum();
         // A worker's consecutive chunks need one history, and give about one node for each level of the merge tree.
         int runLength = Math.max(1, Math.ceilDiv(chunkCount, workerCount));
-        int nodeCount = SummaryTask.isFixedPoint(task) ? 1 : IntMath.log2(runLength, RoundingMode.CEILING) + 1;
+        int nodeCount = task instanceof SummaryTask summary && summary.format() != null
+                ? 1
+                : IntMath.log2(runLength, RoundingMode.CEILING) + 1;
         long runBytes = COPY_COUNT * (size.sumBytes() * nodeCount + (long) task.historyLength() * Double.BYTES);
         int windowLength = Math.max(1, chunkCount);
         while (windowLength > runLength && Math.ceilDiv(windowLength, runLength) * runBytes > targetBytes) {

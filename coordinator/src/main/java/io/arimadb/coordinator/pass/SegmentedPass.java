@@ -3,11 +3,9 @@ package io.arimadb.coordinator.pass;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Streams;
-import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.MergeTree;
@@ -17,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@linkplain ChunkOperations#isSummary summary task} only on the segments that have changed since it last ran. A
+ * Runs a {@linkplain ChunkTask#isSummary summary task} only on the segments that have changed since it last ran. A
  * segment is a subtree of the merge tree, so a cached result has the bits of a recomputed one (journal/summary.md).
  */
 public final class SegmentedPass {
@@ -28,8 +26,7 @@ public final class SegmentedPass {
     private static final long VIEW_BYTES = 256;
 
     /** {@code views} starts with those of the chunks that hold the history. */
-    private record CacheKey(
-            int operation, int historyLength, ImmutableDoubleArray parameters, int chunkCount, List<ChunkView> views) {}
+    private record CacheKey(ChunkTask task, int historyLength, int chunkCount, List<ChunkView> views) {}
 
     private static final class CacheEntry {
         volatile @Nullable List<TaskResult> results;
@@ -88,13 +85,8 @@ public final class SegmentedPass {
                 index++) {
             views.add(sequence.getReference(index).view());
         }
-        CacheKey key = new CacheKey(
-                task.operation(),
-                historyLength,
-                ImmutableDoubleArray.copyOf(task.parameters()),
-                endIndex - firstIndex,
-                views);
-        long byteCount = ChunkOperations.estimateSize(task, 1, 0).sumBytes() + VIEW_BYTES * views.size();
+        CacheKey key = new CacheKey(task, historyLength, endIndex - firstIndex, views);
+        long byteCount = task.estimateSize(1, 0).sumBytes() + VIEW_BYTES * views.size();
         return (CacheEntry) cache.getValue(key, byteCount, CacheEntry::new);
     }
 }

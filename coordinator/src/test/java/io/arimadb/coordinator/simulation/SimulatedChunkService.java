@@ -2,12 +2,13 @@ package io.arimadb.coordinator.simulation;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
@@ -200,7 +201,7 @@ final class SimulatedChunkService {
             double value,
             double previousValue,
             Map<Integer, double[]> outputsByIndex) {
-        ChunkTask task = ChunkMessages.toTask(request.getTasks(0));
+        RecurrenceTask task = (RecurrenceTask) TaskMessages.toTask(request.getTasks(0));
         double[] input = ChunkMessages.decodeArrays(item.getPass().getChunkInputsList(), 1)
                 .getFirst();
         double state = 0;
@@ -211,7 +212,8 @@ final class SimulatedChunkService {
             }
             state = handed[handed.length - 1];
         }
-        TaskResult result = computeResult(task.parameters()[0], value, previousValue, input, state);
+        TaskResult result = computeResult(
+                task.recurrence().getParameters().coefficients().get(0), value, previousValue, input, state);
         outputsByIndex.put(item.getIndex(), result.chunkOutputs().getFirst());
         return Optional.of(new MergeNode(
                 item.getIndex(),

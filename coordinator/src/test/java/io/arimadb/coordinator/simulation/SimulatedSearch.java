@@ -13,8 +13,12 @@ import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.model.Order;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Recurrence;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkGroups;
-import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
 import java.time.Duration;
 import java.util.Collections;
@@ -81,8 +85,11 @@ final class SimulatedSearch {
     private void startPass(SimulatedLeader leader, PassRunner runner, int passNumber) {
         double parameter = cluster.random.nextDouble();
         ChunkGroups groups = passNumber == PASS_COUNT ? new ChunkGroups(4, 0) : ChunkGroups.NONE;
+        // An AR(1) has one parameter and one row of history.
+        Recurrence recurrence = new Recurrence(Order.of(1, 0, 0), new double[] {parameter}, DerivativeOrder.VALUE);
         ListenableFuture<PassResult> pass = runner.startPass(List.of(new PassTask(
-                new ChunkTask(0, 1, new double[] {parameter}, groups),
+                RecurrenceTask.of(recurrence, expectedValues.length, Seeding.NONE)
+                        .withGroups(groups),
                 Collections.nCopies(expectedValues.length, new double[inputLength]))));
         runningPass = pass;
         pass.addListener(

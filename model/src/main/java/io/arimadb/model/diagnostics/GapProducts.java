@@ -7,63 +7,67 @@ import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.GapResiduals;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
 import io.arimadb.model.summary.Differencing;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The autocovariances of a series whose missing readings are NaN, computed where the chunks are. The task's parameters are
- * the lag count, a center, whether it takes residuals, and then the residual task's parameters or the differencing periods.
+ * The task that sums the lagged products of a signal minus {@code center}, on a series whose missing readings are NaN.
+ *
+ * @param residuals gives the signal; if null, the signal is the values after {@code differencing}
  */
-public final class GapProducts {
-    private static final int HEADER_LENGTH = 3;
-
-    private GapProducts() {}
-
+public record GapProducts(
+        Differencing differencing, @Nullable GapResiduals residuals, int lagCount, double center) implements ChunkTask {
     /** A difference is missing if any of its terms is. */
     static Autocovariances ofDifferences(ChunkedSeries series, Order order, int maxLag) {
-        double[] periods = Doubles.toArray(Differencing.of(order).periods());
+        Differencing differencing = Differencing.of(order);
         // Centering on the mean first prevents cancellation.
-        double mean = getMean(runTask(series, order.getDifferencingLag(), new double[] {1, 0, 0}, periods));
-        double[] sums = runTask(series, order.getDifferencingLag(), new double[] {maxLag + 1, mean, 0}, periods);
-        double roundingError = Math.scalb(Math.ulp(series.readValues(0, 1)[0]), periods.length + 4);
+        double mean = getMean(new GapProducts(differencing, null, 1, 0).computeSums(series));
+        double[] sums = new GapProducts(differencing, null, maxLag + 1, mean).computeSums(series);
+        double roundingError = Math.scalb(
+                Math.ulp(series.readValues(0, 1)[0]), differencing.periods().size() + 4);
         return toAutocovariances(sums, roundingError);
     }
 
     static Autocovariances ofResiduals(ChunkedSeries series, FittedModel model, int maxLag) {
-        ChunkTask residuals = GapResiduals.createTask(model, series.getRowCount());
-        return toAutocovariances(
-                runTask(series, residuals.historyLength(), new double[] {maxLag + 1, 0, 1}, residuals.parameters()), 0);
+        GapResiduals residuals = GapResiduals.createTask(model, series.getRowCount());
+        return toAutocovariances(new GapProducts(Differencing.NONE, residuals, maxLag + 1, 0).computeSums(series), 0);
     }
 
-    public static TaskResult execute(ChunkValues chunk, TaskInput input) {
-        double[] header = input.task().parameters();
-        double[] parameters = Arrays.copyOfRange(header, HEADER_LENGTH, header.length);
+    @Override
+    public int historyLength() {
+        return (residuals == null ? differencing.getLag() : residuals.historyLength()) + lagCount;
+    }
+
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        return TaskSize.ofDoubles(3L * historyLength(), 0, 6L * rowCount + 20L * historyLength());
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] values = Doubles.concat(input.history(), chunk.readValues(0, chunk.getRowCount()));
-        double[] signal = header[2] == 1
-                ? GapResiduals.computeResiduals(parameters, values, input, Double.NaN)
-                : applyDifferences(values, parameters);
-        Arrays.setAll(signal, row -> signal[row] - header[1]);
-        return new TaskResult(
-                CrossProducts.compute(signal, input.history().length, (int) header[0]), List.of(new double[0]));
+        double[] signal =
+                residuals == null ? applyDifferences(values) : residuals.computeResiduals(values, input, Double.NaN);
+        Arrays.setAll(signal, row -> signal[row] - center);
+        return new TaskResult(CrossProducts.compute(signal, input.history().length, lagCount), List.of(new double[0]));
     }
 
-    private static double[] runTask(ChunkedSeries series, int historyLength, double[] header, double[] parameters) {
-        ChunkTask task = new ChunkTask(
-                ChunkOperations.GAP_PRODUCTS, historyLength + (int) header[0], Doubles.concat(header, parameters));
-        return series.runTask(task, List.of()).sums();
+    private double[] computeSums(ChunkedSeries series) {
+        return series.runTask(this, List.of()).sums();
     }
 
-    private static double[] applyDifferences(double[] values, double[] periods) {
-        for (double period : periods) {
+    private double[] applyDifferences(double[] values) {
+        for (int period : differencing.periods()) {
             for (int row = values.length - 1; row >= 0; row--) {
-                values[row] = row < period ? Double.NaN : values[row] - values[row - (int) period];
+                values[row] = row < period ? Double.NaN : values[row] - values[row - period];
             }
         }
         return values;

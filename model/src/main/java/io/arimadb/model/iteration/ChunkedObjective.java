@@ -102,7 +102,7 @@ public final class ChunkedObjective implements Objective {
                     "the boundary states of order " + order + " did not converge: repeated MA roots near the unit"
                             + " circle amplify rounding errors; reduce d or q");
         }
-        return new ResidualPlan(pass.task().withOutput(Output.RESIDUALS).toChunkTask(), pass.chunkInputs());
+        return new ResidualPlan(pass.task().withOutput(Output.RESIDUALS), pass.chunkInputs());
     }
 
     private RecurrenceTask createTask(DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
@@ -146,7 +146,7 @@ public final class ChunkedObjective implements Objective {
 
     /** Returns the pass, unless its boundary check fails. */
     private Optional<CheckedPass> runSeededPass(RecurrenceTask task) {
-        TaskResult result = series.runTask(task.toChunkTask(), List.of());
+        TaskResult result = series.runTask(task, List.of());
         Mismatch mismatch = task.measureSeedMismatch(result.sums());
         listener.onPass(result.sums()[0], mismatch.relative());
         return mismatch.exceedsTolerance() || !areLanesConverged(task, result)

@@ -80,7 +80,7 @@ final class GroupedChunks {
     /** As {@link ChunkedSeries#runTask}, with one input and one output for each group. */
     TaskResult runTask(RecurrenceTask task, List<double[]> startStates) {
         if (groupLength == 1) {
-            return series.runTask(task.toChunkTask(), startStates);
+            return series.runTask(task, startStates);
         }
         List<double[]> chunkInputs =
                 new ArrayList<>(Collections.nCopies(startStates.isEmpty() ? 0 : series.getChunkCount(), EMPTY));
@@ -88,8 +88,7 @@ final class GroupedChunks {
             chunkInputs.set(group * groupLength, startStates.get(group));
         }
         int skippedCount = task.output() == Output.END_STATE ? countSkippableChunks(task.decayLength()) : 0;
-        TaskResult result =
-                series.runTask(task.toChunkTask().withGroups(new ChunkGroups(groupLength, skippedCount)), chunkInputs);
+        TaskResult result = series.runTask(task.withGroups(new ChunkGroups(groupLength, skippedCount)), chunkInputs);
         int sumCount = result.sums().length - 1;
         double checksum = result.sums()[sumCount];
         List<double[]> outputs = new ArrayList<>();

@@ -2,7 +2,7 @@ package io.arimadb.model.iteration;
 
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
-import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
 
@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param chunkInputs the converged start states, in the form that {@link ChunkedSeries#runTask} takes; possibly empty
  */
-public record ResidualPlan(ChunkTask task, List<double[]> chunkInputs) {
+public record ResidualPlan(RecurrenceTask task, List<double[]> chunkInputs) {
     /** Computes and checks the chunks' start states, which takes the passes of one evaluation. */
     public static ResidualPlan prepare(ChunkedSeries series, Order order, double[] coefficients) {
         return new ChunkedObjective(series, order, FitOptions.DEFAULT, PassListener.NONE).planResiduals(coefficients);

@@ -34,7 +34,7 @@ public final class ChunkEvaluation {
 
     private ChunkEvaluation(ChunkRows rows, TaskInput input, KernelKind kernelKind) {
         this.rows = rows;
-        task = RecurrenceTask.fromChunkTask(input.task());
+        task = (RecurrenceTask) input.task();
         firstRowIndex = input.firstRowIndex();
         graph = task.selectGraph(firstRowIndex);
         Order order = task.recurrence().getShape().order();

@@ -76,7 +76,7 @@ public final class KernelWarmUp {
                 int stateLength =
                         isSeeded || output == Output.END_STATE ? 0 : task.getChunkOutputLength(FIRST_ROW_INDEX);
                 inputs.add(new TaskInput(
-                        (isSeeded ? task : task.withOutput(output)).toChunkTask(),
+                        isSeeded ? task : task.withOutput(output),
                         FIRST_ROW_INDEX,
                         Arrays.copyOfRange(history, history.length - historyLength, history.length),
                         Arrays.copyOf(history, stateLength)));

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
@@ -18,7 +19,13 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
     /** A chunk's entries hold at most one state element for this many of its rows. */
     private static final int ROWS_PER_ELEMENT = 32;
 
-    private record Key(ImmutableDoubleArray parameters, long firstRowIndex, ImmutableDoubleArray history) {}
+    private record Key(
+            Recurrence.Parameters parameters,
+            long seriesRowCount,
+            long decayLength,
+            Seeding seeding,
+            long firstRowIndex,
+            ImmutableDoubleArray history) {}
 
     private record EntriesKey(long estimateBytes) implements StatisticKey {}
 
@@ -39,8 +46,10 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
 
     private Key createKey() {
         return new Key(
-                ImmutableDoubleArray.copyOf(
-                        task.withOutput(Output.SUMS).toChunkTask().parameters()),
+                task.recurrence().getParameters(),
+                task.seriesRowCount(),
+                task.decayLength(),
+                task.seeding(),
                 input.firstRowIndex(),
                 ImmutableDoubleArray.copyOf(input.history()));
     }
@@ -54,7 +63,7 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
                         .maximumWeight(elementCount)
                         .weigher((Key key, List<double[]> states) ->
                                 key.history().length()
-                                        + key.parameters().length()
+                                        + key.parameters().coefficients().length()
                                         + states.size() * states.getFirst().length)
                         .executor(Runnable::run)
                         .build()));

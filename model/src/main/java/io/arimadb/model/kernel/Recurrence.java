@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The residual recurrence and its derivatives at fixed coefficients. Thread-safe.
@@ -24,6 +26,7 @@ import org.apache.commons.numbers.core.DD;
  * <p>Its <i>sums</i> are the SSE, then the gradient, then the Hessian's lower triangle by rows.
  */
 public final class Recurrence {
+    private final Parameters parameters;
     private final RecurrenceShape shape;
     private final FilterGraph.Variants graphs;
     private final Precision precision;
@@ -34,6 +37,18 @@ public final class Recurrence {
     private final Supplier<long[]> factorDecayLengths = Suppliers.memoize(this::computeFactorDecayLengths);
     private final Supplier<Double> transientGain = Suppliers.memoize(() ->
             streamTransfers().mapToDouble(FactorTransfer::computeTransientGain).reduce(1, Math::max));
+
+    /**
+     * The values that determine a recurrence, without its transfers, which can be large.
+     *
+     * @param coefficients in the encoding of {@code precision}
+     */
+    public record Parameters(
+            Order order, ImmutableDoubleArray coefficients, DerivativeOrder derivativeOrder, Precision precision) {
+        public Recurrence createRecurrence() {
+            return new Recurrence(order, precision.decodeNumbers(coefficients.toArray()), derivativeOrder, precision);
+        }
+    }
 
     /** Creates the recurrence at {@code coefficients}, which have {@link Order}'s layout, with or without a mean. */
     public Recurrence(Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
@@ -46,6 +61,11 @@ public final class Recurrence {
         checkArgument(meanCount == 0 || meanCount == 1, "%s coefficients for order %s", coefficients.length, order);
         this.precision = precision;
         this.coefficients = precision.decodeNumbers(precision.encodeNumbers(coefficients));
+        parameters = new Parameters(
+                order,
+                ImmutableDoubleArray.copyOf(precision.encodeNumbers(this.coefficients)),
+                derivativeOrder,
+                precision);
         shape = new RecurrenceShape(order, meanCount == 1, derivativeOrder);
         graphs = FilterGraph.getVariants(shape);
         weights = precision == Precision.DOUBLE
@@ -93,6 +113,20 @@ public final class Recurrence {
         return transientGain.get();
     }
 
+    public Parameters getParameters() {
+        return parameters;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Recurrence recurrence && parameters.equals(recurrence.parameters);
+    }
+
+    @Override
+    public int hashCode() {
+        return parameters.hashCode();
+    }
+
     RecurrenceShape getShape() {
         return shape;
     }
@@ -103,10 +137,6 @@ public final class Recurrence {
 
     public Precision getPrecision() {
         return precision;
-    }
-
-    DD[] getCoefficients() {
-        return coefficients;
     }
 
     DifferencedRows.Format getRowFormat() {

@@ -1,19 +1,13 @@
 package io.arimadb.model.kernel;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.Order;
-import io.arimadb.model.Order.Factor;
-import io.arimadb.model.series.ChunkOperations;
-import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.StatefulTask;
+import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
-import java.nio.DoubleBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
@@ -24,21 +18,15 @@ import org.apache.commons.numbers.core.DD;
  * @param decayLength the result of {@link Recurrence#computeDecayLength}
  */
 public record RecurrenceTask(
-        Recurrence recurrence, long seriesRowCount, long decayLength, Seeding seeding, Output output) {
-    private static final List<Seeding> SEEDINGS = List.of(Seeding.values());
-    private static final List<Precision> PRECISIONS = List.of(Precision.values());
-    private static final List<Output> OUTPUTS = List.of(Output.values());
-    private static final List<DerivativeOrder> DERIVATIVE_ORDERS = List.of(DerivativeOrder.values());
-
+        Recurrence recurrence,
+        long seriesRowCount,
+        long decayLength,
+        Seeding seeding,
+        Output output,
+        ChunkGroups groups)
+        implements StatefulTask {
     /** A scan of the lanes holds their assumed, end and corrected states, and the corrections. */
     private static final int LANE_STATE_COPY_COUNT = 4;
-
-    /** Lets the chunks of a pass share the transfers, which take milliseconds to compute for a high order. */
-    private static final LoadingCache<ImmutableDoubleArray, RecurrenceTask> DECODED = Caffeine.newBuilder()
-            .maximumSize(256)
-            .softValues()
-            .executor(Runnable::run)
-            .build(parameters -> decodeParameters(DoubleBuffer.wrap(parameters.toArray())));
 
     /** Which start states are estimated by running the recurrence from zero over the {@code decayLength} rows before. */
     public enum Seeding {
@@ -61,20 +49,29 @@ public record RecurrenceTask(
         RESIDUALS
     }
 
+    public RecurrenceTask(
+            Recurrence recurrence, long seriesRowCount, long decayLength, Seeding seeding, Output output) {
+        this(recurrence, seriesRowCount, decayLength, seeding, output, ChunkGroups.NONE);
+    }
+
     /** Returns the task that computes the sums of {@code recurrence}. */
     public static RecurrenceTask of(Recurrence recurrence, long seriesRowCount, Seeding seeding) {
         return new RecurrenceTask(recurrence, seriesRowCount, recurrence.computeDecayLength(), seeding, Output.SUMS);
     }
 
     public RecurrenceTask withOutput(Output value) {
-        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, value);
+        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, value, groups);
     }
 
     public RecurrenceTask withSeeding(Seeding value) {
-        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, value, output);
+        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, value, output, groups);
     }
 
-    /** Returns how many rows before a chunk the task reads. */
+    public RecurrenceTask withGroups(ChunkGroups value) {
+        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, output, value);
+    }
+
+    /** As {@link #historyLength}, which overflows for a slow decay. */
     public long getHistoryLength() {
         return getConditioningRowCount() + (seeding == Seeding.CHUNKS ? decayLength : 0);
     }
@@ -86,8 +83,34 @@ public record RecurrenceTask(
                 + getOutputSumLength();
     }
 
-    /** Returns the size of this task on chunks that give {@code outputCount} outputs. */
-    public TaskSize estimateSize(int outputCount) {
+    @Override
+    public int historyLength() {
+        return Math.toIntExact(getHistoryLength());
+    }
+
+    @Override
+    public boolean isEvaluation() {
+        return output != Output.RESIDUALS;
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        return isEvaluation()
+                ? executeBatch(chunk, List.of(input)).getFirst()
+                : new TaskResult(new double[0], List.of(ChunkEvaluation.computeResiduals(chunk, input)));
+    }
+
+    @Override
+    public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
+        return ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
+    }
+
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        if (!isEvaluation()) {
+            return TaskSize.ofResiduals(rowCount, historyLength());
+        }
+        int outputCount = Math.ceilDiv(chunkCount, groups.length());
         FilterGraph graph = recurrence.getGraphs().exact();
         // Each signal has a window, in every lane and in the single lane that runs the remaining rows.
         long windowLength = 2L * Arrays.stream(graph.maxLags()).sum()
@@ -106,13 +129,13 @@ public record RecurrenceTask(
         return result.chunkOutputs().stream().map(this::getEndState).toList();
     }
 
-    /** Returns the state in a chunk's output. An empty output gives an empty state, which stands for zero. */
+    @Override
     public double[] getEndState(double[] chunkOutput) {
         int sumLength = Math.min(getOutputSumLength(), chunkOutput.length);
         return sumLength == 0 ? chunkOutput : Arrays.copyOfRange(chunkOutput, sumLength, chunkOutput.length);
     }
 
-    /** Adds the compensated sums in {@code earlierOutput}, if it has any, to those in {@code chunkOutput}. */
+    @Override
     public void addOutputSums(double[] earlierOutput, double[] chunkOutput) {
         recurrence.getPrecision().addNumbers(Arrays.copyOf(earlierOutput, getOutputSumLength()), 1, chunkOutput);
     }
@@ -128,27 +151,6 @@ public record RecurrenceTask(
         return recurrence.getPrecision().decodeNumbers(totals);
     }
 
-    public ChunkTask toChunkTask() {
-        RecurrenceShape shape = recurrence.getShape();
-        ImmutableDoubleArray.Builder parameters = ImmutableDoubleArray.builder()
-                .add((double) seriesRowCount)
-                .add((double) decayLength)
-                .add(SEEDINGS.indexOf(seeding))
-                .add(OUTPUTS.indexOf(output))
-                .add(DERIVATIVE_ORDERS.indexOf(shape.derivativeOrder()))
-                .add(PRECISIONS.indexOf(recurrence.getPrecision()))
-                .add(shape.order().factors().size());
-        for (Factor factor : shape.order().factors()) {
-            parameters.add(factor.p()).add(factor.d()).add(factor.q()).add(factor.period());
-        }
-        parameters.addAll(recurrence.getPrecision().encodeNumbers(recurrence.getCoefficients()));
-        int operation = output == Output.RESIDUALS ? ChunkOperations.RESIDUALS : ChunkOperations.EVALUATE;
-        return new ChunkTask(
-                operation,
-                Math.toIntExact(getHistoryLength()),
-                parameters.build().toArray());
-    }
-
     /** Returns how many chunks have lanes that did not converge, given the merged sums of a pass. */
     public int getUnconvergedChunkCount(double[] passSums) {
         return (int) passSums[getPassSumCount() - 1];
@@ -162,10 +164,6 @@ public record RecurrenceTask(
     /** Returns the mismatch between seeded chunks, given the merged sums of a pass. */
     public Mismatch measureSeedMismatch(double[] passSums) {
         return BoundaryChecksum.measureMismatch(this, passSums);
-    }
-
-    public static RecurrenceTask fromChunkTask(ChunkTask task) {
-        return DECODED.get(ImmutableDoubleArray.copyOf(task.parameters()));
     }
 
     /**
@@ -199,23 +197,5 @@ public record RecurrenceTask(
     FilterGraph selectGraph(long firstRowIndex) {
         FilterGraph.Variants graphs = recurrence.getGraphs();
         return firstRowIndex - getConditioningRowCount() >= decayLength ? graphs.steady() : graphs.exact();
-    }
-
-    private static RecurrenceTask decodeParameters(DoubleBuffer buffer) {
-        long seriesRowCount = (long) buffer.get();
-        long decayLength = (long) buffer.get();
-        Seeding seeding = SEEDINGS.get((int) buffer.get());
-        Output output = OUTPUTS.get((int) buffer.get());
-        DerivativeOrder derivativeOrder = DERIVATIVE_ORDERS.get((int) buffer.get());
-        Precision precision = PRECISIONS.get((int) buffer.get());
-        List<Factor> factors = new ArrayList<>();
-        for (int remainingCount = (int) buffer.get(); remainingCount > 0; remainingCount--) {
-            factors.add(new Factor((int) buffer.get(), (int) buffer.get(), (int) buffer.get(), (int) buffer.get()));
-        }
-        double[] coefficients = new double[buffer.remaining()];
-        buffer.get(coefficients);
-        Recurrence recurrence =
-                new Recurrence(new Order(factors), precision.decodeNumbers(coefficients), derivativeOrder, precision);
-        return new RecurrenceTask(recurrence, seriesRowCount, decayLength, seeding, output);
     }
 }

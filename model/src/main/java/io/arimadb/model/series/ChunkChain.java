@@ -1,6 +1,5 @@
 package io.arimadb.model.series;
 
-import io.arimadb.model.kernel.RecurrenceTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -70,13 +69,13 @@ public final class ChunkChain {
     }
 
     private static TaskInput continueFrom(double[] handedOutput, TaskInput input) {
-        double[] state = RecurrenceTask.fromChunkTask(input.task()).getEndState(handedOutput);
+        double[] state = ((StatefulTask) input.task()).getEndState(handedOutput);
         return new TaskInput(input.task(), input.firstRowIndex(), input.history(), state);
     }
 
     private static TaskResult linkResult(ChunkTask task, int chunkIndex, double[] handedOutput, TaskResult result) {
         double[] output = result.chunkOutputs().getFirst();
-        RecurrenceTask.fromChunkTask(task).addOutputSums(handedOutput, output);
+        ((StatefulTask) task).addOutputSums(handedOutput, output);
         int sumCount = task.groups().skippedCount() > 0 ? 0 : result.sums().length;
         double[] sums = Arrays.copyOf(result.sums(), sumCount + 1);
         sums[sumCount] = (double) hashOutput(chunkIndex, output) - hashOutput(chunkIndex - 1, handedOutput);

@@ -1,19 +1,28 @@
 package io.arimadb.model.series;
 
-/**
- * A pure function of one chunk, in a form that the transport carries without interpreting it.
- *
- * @param operation selects the function in {@code ChunkOperations}
- * @param historyLength how many of the values that precede a chunk the function reads
- * @param parameters the arguments that all chunks share
- * @param groups only the output of the last chunk of each group is defined in a result
- */
-public record ChunkTask(int operation, int historyLength, double[] parameters, ChunkGroups groups) {
-    public ChunkTask(int operation, int historyLength, double[] parameters) {
-        this(operation, historyLength, parameters, ChunkGroups.NONE);
+/** A pure function of one chunk, with the arguments that all chunks share. Equal tasks give equal results. */
+public interface ChunkTask {
+    /** Returns how many of the values that precede a chunk this task reads. */
+    int historyLength();
+
+    /** Only the output of the last chunk of each group is defined in a result. Groups require a {@link StatefulTask}. */
+    default ChunkGroups groups() {
+        return ChunkGroups.NONE;
     }
 
-    public ChunkTask withGroups(ChunkGroups value) {
-        return new ChunkTask(operation, historyLength, parameters, value);
+    /** Returns whether this task is repeated on every version of a series, and ignores a chunk's position in it. */
+    default boolean isSummary() {
+        return false;
     }
+
+    /** Returns whether this is a {@link StatefulTask} that can share one read of a chunk with other evaluations. */
+    default boolean isEvaluation() {
+        return false;
+    }
+
+    /** Returns the size of this task on {@code chunkCount} chunks of at most {@code rowCount} rows. */
+    TaskSize estimateSize(int chunkCount, int rowCount);
+
+    /** Runs on the calling thread. {@code input.task()} must be this task. */
+    TaskResult execute(ChunkValues chunk, TaskInput input);
 }

@@ -20,13 +20,8 @@ public record Differencing(List<Integer> periods) {
         return new Differencing(List.copyOf(periods));
     }
 
-    static Differencing fromArray(double[] periods) {
-        return new Differencing(
-                Arrays.stream(periods).mapToObj(period -> (int) period).toList());
-    }
-
     /** Returns the number of rows that the differencing consumes. */
-    int getLag() {
+    public int getLag() {
         int lag = 0;
         for (int period : periods) {
             lag += period;

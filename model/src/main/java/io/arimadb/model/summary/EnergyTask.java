@@ -1,8 +1,6 @@
 package io.arimadb.model.summary;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
@@ -10,11 +8,11 @@ import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
-import java.util.Arrays;
+import io.arimadb.model.series.TaskSize;
 import java.util.List;
 
-/** The chunk task whose sums are {@link FilterEnergies}. Its parameters are the center and the differencing's periods. */
-public final class EnergyTask {
+/** The chunk task whose sums are the {@link FilterEnergies} of the differenced values minus {@code center}. */
+public record EnergyTask(Differencing differencing, double center) implements ChunkTask {
     private record CacheKey(Differencing differencing, double center, ImmutableDoubleArray history)
             implements StatisticKey {
         @Override
@@ -23,12 +21,9 @@ public final class EnergyTask {
         }
     }
 
-    private EnergyTask() {}
-
     /** Returns the energies of the differenced series minus {@code center}. */
     static FilterEnergies computeEnergies(ChunkedSeries series, Differencing differencing, double center) {
-        double[] parameters = Doubles.concat(new double[] {center}, Doubles.toArray(differencing.periods()));
-        ChunkTask task = new ChunkTask(ChunkOperations.FILTER_ENERGIES, differencing.getLag(), parameters);
+        EnergyTask task = new EnergyTask(differencing, center);
         // The first chunk's energies count the rows that the differencing consumes.
         double[] offset =
                 FilterEnergies.createEmpty().encodeRange(FilterEnergies.computePowers(-differencing.getLag()));
@@ -36,13 +31,27 @@ public final class EnergyTask {
                 offset, series.runTask(task, List.of()).sums()));
     }
 
-    public static TaskResult execute(ChunkValues chunk, TaskInput input) {
-        double[] parameters = input.task().parameters();
-        Differencing differencing = Differencing.fromArray(Arrays.copyOfRange(parameters, 1, parameters.length));
+    @Override
+    public int historyLength() {
+        return differencing.getLag();
+    }
+
+    @Override
+    public boolean isSummary() {
+        return true;
+    }
+
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        return TaskSize.ofDoubles(FilterEnergies.RANGE_LENGTH, 0, rowCount);
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] range = chunk.memoize(
-                new CacheKey(differencing, parameters[0], ImmutableDoubleArray.copyOf(input.history())),
+                new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),
                 double[].class,
-                () -> EnergyKernel.compute(new CenteredChunk(chunk, input.history(), differencing, parameters[0]))
+                () -> EnergyKernel.compute(new CenteredChunk(chunk, input.history(), differencing, center))
                         .encodeRange(FilterEnergies.computePowers(chunk.getRowCount())));
         return new TaskResult(range, List.of(new double[0]), Reduction.FILTER_ENERGIES);
     }

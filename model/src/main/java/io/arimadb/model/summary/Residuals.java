@@ -35,7 +35,7 @@ public final class Residuals {
                 Differencing.NONE,
                 lagCount,
                 center -> series.runTask(
-                                ResidualTasks.createSummary(plan.task(), conditioningRowCount, lagCount, center),
+                                new ResidualSummaryTask(plan.task(), conditioningRowCount, lagCount, center),
                                 prependHistories(lagCount - 1))
                         .sums());
     }
@@ -57,7 +57,7 @@ public final class Residuals {
 
     private List<double[]> readOutputs(long firstRowIndex, long endRowIndex, int maxCountPerChunk) {
         return series.runTask(
-                        ResidualTasks.createRange(plan.task(), firstRowIndex, endRowIndex, maxCountPerChunk),
+                        new ResidualRangeTask(plan.task(), firstRowIndex, endRowIndex, maxCountPerChunk),
                         plan.chunkInputs())
                 .chunkOutputs();
     }

@@ -2,7 +2,6 @@ package io.arimadb.model.summary;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
-import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
@@ -11,15 +10,21 @@ import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
-import java.util.Arrays;
+import io.arimadb.model.series.TaskSize;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The chunk task that sums lagged products. Its parameters are the center, the lag count, the exponent of a {@link FixedPoint}
- * format and the periods. The first level has no format, since no bound is known yet: its exponent is NaN.
+ * The chunk task that sums the lagged products of the differenced values minus {@code center}.
+ *
+ * @param format that of the sums, which then merge in any order; null for the first level, where no bound is known yet
  */
-public final class SummaryTask {
+public record SummaryTask(
+        Differencing differencing,
+        int lagCount,
+        double center,
+        @Nullable FixedPoint format) implements ChunkTask {
     private static final int WARM_UP_REPEAT_COUNT = 200;
 
     /** A longer summary of a chunk is almost as large as the chunk. */
@@ -33,11 +38,10 @@ public final class SummaryTask {
         }
     }
 
-    private SummaryTask() {}
-
     /** Returns the total of {@link ChunkSummary#shiftTo} over {@code series}. */
     static double[] sumProducts(ChunkedSeries series, Differencing differencing, int lagCount, double center) {
-        return runTask(series, differencing, lagCount, center, Double.NaN);
+        return series.runTask(new SummaryTask(differencing, lagCount, center, null), List.of())
+                .sums();
     }
 
     /** As {@link #sumProducts} with the center of {@code firstLevel}, whose energy bounds every product. */
@@ -45,25 +49,13 @@ public final class SummaryTask {
             ChunkedSeries series, Differencing differencing, int lagCount, SeriesSummary firstLevel) {
         double energy = firstLevel.getProducts()[0];
         FixedPoint format = FixedPoint.forMagnitude(energy);
+        SummaryTask task = new SummaryTask(differencing, lagCount, firstLevel.getCenter(), format);
         double[] sums = Doubles.concat(
-                format.decodeValues(runTask(series, differencing, lagCount, firstLevel.getCenter(), format.exponent())),
+                format.decodeValues(series.runTask(task, List.of()).sums()),
                 new double[] {firstLevel.getCenteredSum()});
         // An energy that overflowed must stay visible.
         sums[0] = Double.isFinite(energy) ? sums[0] : energy;
         return sums;
-    }
-
-    private static double[] runTask(
-            ChunkedSeries series, Differencing differencing, int lagCount, double center, double exponent) {
-        double[] parameters =
-                Doubles.concat(new double[] {center, lagCount, exponent}, Doubles.toArray(differencing.periods()));
-        ChunkTask task = new ChunkTask(ChunkOperations.SUMMARIZE, lagCount - 1 + differencing.getLag(), parameters);
-        return series.runTask(task, List.of()).sums();
-    }
-
-    /** Returns whether {@code task} is a summary task whose results merge in any order. */
-    public static boolean isFixedPoint(ChunkTask task) {
-        return task.operation() == ChunkOperations.SUMMARIZE && !Double.isNaN(task.parameters()[2]);
     }
 
     /** Summarizes {@code chunk}, of some 40,000 rows, until the JIT compiler has vectorized the loops. */
@@ -76,10 +68,24 @@ public final class SummaryTask {
         }
     }
 
-    public static TaskResult execute(ChunkValues chunk, TaskInput input) {
-        double[] parameters = input.task().parameters();
-        int lagCount = (int) parameters[1];
-        Differencing differencing = Differencing.fromArray(Arrays.copyOfRange(parameters, 3, parameters.length));
+    @Override
+    public int historyLength() {
+        return lagCount - 1 + differencing.getLag();
+    }
+
+    @Override
+    public boolean isSummary() {
+        return true;
+    }
+
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        // The history has a value for each lag but one.
+        return TaskSize.ofDoubles(historyLength() + 2L, 0, 20L * historyLength());
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
         Supplier<ChunkSummary> computation = () -> ChunkSummary.compute(chunk, input.history(), differencing, lagCount);
         ChunkSummary summary = lagCount > MAX_CACHED_LAG_COUNT
                 ? computation.get()
@@ -87,12 +93,10 @@ public final class SummaryTask {
                         new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),
                         ChunkSummary.class,
                         computation);
-        double[] sums = summary.shiftTo(parameters[0]);
-        return !isFixedPoint(input.task())
+        double[] sums = summary.shiftTo(center);
+        return format == null
                 ? new TaskResult(sums, List.of(new double[0]))
                 : new TaskResult(
-                        new FixedPoint((int) parameters[2]).encodeValues(sums, lagCount),
-                        List.of(new double[0]),
-                        Reduction.FIXED_POINT_SUM);
+                        format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
     }
 }

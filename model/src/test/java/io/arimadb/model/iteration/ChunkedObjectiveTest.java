@@ -270,8 +270,7 @@ class ChunkedObjectiveTest {
         LocalSeries rows = LocalSeries.of(values, 50);
         Recurrence recurrence = new Recurrence(OVER_DIFFERENCED, FAST_DECAY, HESSIAN);
         // Seeding from 18 rows leaves an error of 0.4^18 = 7e-8.
-        ChunkTask shortSeeds =
-                new RecurrenceTask(recurrence, values.length, 18, Seeding.CHUNKS, Output.SUMS).toChunkTask();
+        ChunkTask shortSeeds = new RecurrenceTask(recurrence, values.length, 18, Seeding.CHUNKS, Output.SUMS);
         List<Double> mismatches = new ArrayList<>();
         InterceptedSeries series = new InterceptedSeries(
                 rows, (task, chunkInputs) -> rows.runTask(mismatches.isEmpty() ? shortSeeds : task, chunkInputs));

@@ -62,7 +62,7 @@ class KernelTest {
         Recurrence recurrence =
                 new Recurrence(Order.of(1, 1, 3), new double[] {0.5, 0.3, 0.2, 0.1}, DerivativeOrder.GRADIENT);
         RecurrenceTask task = RecurrenceTask.of(recurrence, chunk.getRowCount(), Seeding.LANES);
-        List<TaskInput> inputs = List.of(new TaskInput(task.toChunkTask(), 0, new double[0], new double[0]));
+        List<TaskInput> inputs = List.of(new TaskInput(task, 0, new double[0], new double[0]));
         double[] expected = evaluateTasks(chunk, inputs, KernelKind.SCALAR);
         TieredKernel kernel = recurrence.getGraphs().exact().sumKernels().interleaved();
         await().atMost(Duration.ofMinutes(5)).pollInterval(Duration.ofMillis(5)).until(() -> {
@@ -129,7 +129,7 @@ class KernelTest {
                 .doubles(Math.min(firstRowIndex, task.getHistoryLength()))
                 .toArray();
         Doubles.reverse(history);
-        return new TaskInput(task.toChunkTask(), firstRowIndex, history, new double[0]);
+        return new TaskInput(task, firstRowIndex, history, new double[0]);
     }
 
     /** Returns each task's sums and output, concatenated. */

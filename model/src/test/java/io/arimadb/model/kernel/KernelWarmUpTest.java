@@ -37,9 +37,8 @@ class KernelWarmUpTest {
             RecurrenceTask task = RecurrenceTask.of(
                     new Recurrence(shape.order(), coefficients, shape.derivativeOrder()), 1L << 34, Seeding.NONE);
             List<TaskInput> inputs = List.of(
-                    new TaskInput(task.toChunkTask(), 0, new double[0], new double[0]),
-                    new TaskInput(
-                            task.toChunkTask(), 1L << 33, random.doubles(8).toArray(), new double[0]));
+                    new TaskInput(task, 0, new double[0], new double[0]),
+                    new TaskInput(task, 1L << 33, random.doubles(8).toArray(), new double[0]));
             assertThat(ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.FUSED))
                     .as("%s", shape)
                     .usingRecursiveComparison()

@@ -60,7 +60,7 @@ class LaneStateCacheTest {
     /** Only the second pass has a start state. */
     private static TaskInput createInput(RecurrenceTask task, double[] history) {
         double[] startState = task.output() == Output.SUMS ? new double[] {1, 2, 3} : new double[0];
-        return new TaskInput(task.toChunkTask(), FIRST_ROW_INDEX, history, startState);
+        return new TaskInput(task, FIRST_ROW_INDEX, history, startState);
     }
 
     private static TaskResult evaluateTask(ChunkValues values, RecurrenceTask task, double[] history) {

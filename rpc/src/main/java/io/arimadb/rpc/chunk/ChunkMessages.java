@@ -5,10 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
-import io.arimadb.model.series.ChunkGroups;
-import io.arimadb.model.series.ChunkTask;
 import io.arimadb.rpc.proto.ChunkDescription;
-import io.arimadb.rpc.proto.ChunkTaskMessage;
 import io.arimadb.rpc.proto.KeyGrid;
 import io.arimadb.rpc.proto.OccurrencesMessage;
 import io.arimadb.rpc.proto.ReadingMessage;
@@ -64,16 +61,6 @@ public final class ChunkMessages {
         return intervals;
     }
 
-    public static ChunkTaskMessage toMessage(ChunkTask task) {
-        return ChunkTaskMessage.newBuilder()
-                .setOperation(task.operation())
-                .setHistoryLength(task.historyLength())
-                .setParameters(encodeDoubles(task.parameters()))
-                .setGroupLengthLog2(Integer.numberOfTrailingZeros(task.groups().length()))
-                .setSkippedChunkCount(task.groups().skippedCount())
-                .build();
-    }
-
     public static ReadingMessage toMessage(Reading reading) {
         return ReadingMessage.newBuilder()
                 .setKey(reading.key())
@@ -98,14 +85,6 @@ public final class ChunkMessages {
                 .setCount(occurrences.count())
                 .setFirstKey(occurrences.firstKey())
                 .build();
-    }
-
-    public static ChunkTask toTask(ChunkTaskMessage message) {
-        return new ChunkTask(
-                message.getOperation(),
-                message.getHistoryLength(),
-                decodeDoubles(message.getParameters()),
-                new ChunkGroups(1 << message.getGroupLengthLog2(), message.getSkippedChunkCount()));
     }
 
     public static Reading toReading(ReadingMessage message) {

@@ -26,7 +26,7 @@ final class FaultySeries implements ChunkedSeries {
     private final ChunkedSeries series;
     private final ChunkValues firstChunk;
     private final MergeFault fault;
-    private final Map<List<Integer>, double[]> firstSumsByTaskShape = new HashMap<>();
+    private final Map<List<Object>, double[]> firstSumsByTaskShape = new HashMap<>();
 
     FaultySeries(double[] values, int chunkCount, MergeFault fault) {
         this.series = LocalSeries.of(values, chunkCount);
@@ -42,7 +42,7 @@ final class FaultySeries implements ChunkedSeries {
         double[] chunkSums =
                 ChunkOperations.execute(firstChunk, List.of(input)).getFirst().sums();
         double[] olderSums =
-                firstSumsByTaskShape.computeIfAbsent(List.of(task.operation(), chunkSums.length), _ -> chunkSums);
+                firstSumsByTaskShape.computeIfAbsent(List.of(task.getClass(), chunkSums.length), _ -> chunkSums);
         double[] sums = new double[chunkSums.length];
         Arrays.setAll(
                 sums,

@@ -13,6 +13,7 @@ import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PassInput;
@@ -55,7 +56,7 @@ final class ChunkProcessor {
         this.executor = executor;
         this.blockWriter = blockWriter;
         this.request = request;
-        this.tasks = request.getTasksList().stream().map(ChunkMessages::toTask).toList();
+        this.tasks = request.getTasksList().stream().map(TaskMessages::toTask).toList();
         this.historyLength =
                 tasks.stream().mapToInt(ChunkTask::historyLength).max().orElse(0);
     }

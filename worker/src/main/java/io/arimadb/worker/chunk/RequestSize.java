@@ -20,9 +20,8 @@ record RequestSize(long byteCount, int concurrency) {
     /** Lowers the concurrency, down to 1, until the request takes at most {@code targetBytes}. */
     static RequestSize estimate(
             List<ChunkTask> tasks, int chunkCount, int rowCount, int maxConcurrency, long targetBytes) {
-        List<TaskSize> sizes = tasks.stream()
-                .map(task -> ChunkOperations.estimateSize(task, 1, rowCount))
-                .toList();
+        List<TaskSize> sizes =
+                tasks.stream().map(task -> task.estimateSize(1, rowCount)).toList();
         long historyBytes = tasks.stream()
                 .mapToLong(task -> (long) task.historyLength() * Double.BYTES)
                 .sum();

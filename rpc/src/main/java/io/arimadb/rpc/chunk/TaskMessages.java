@@ -1,0 +1,199 @@
+package io.arimadb.rpc.chunk;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.Order;
+import io.arimadb.model.diagnostics.GapProducts;
+import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.kernel.Recurrence;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.series.ChunkGroups;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.EnergyTask;
+import io.arimadb.model.summary.ResidualRangeTask;
+import io.arimadb.model.summary.ResidualSummaryTask;
+import io.arimadb.model.summary.SummaryTask;
+import io.arimadb.rpc.proto.ChunkTaskMessage;
+import io.arimadb.rpc.proto.GapProductsMessage;
+import io.arimadb.rpc.proto.GapResidualsMessage;
+import io.arimadb.rpc.proto.RecurrenceMessage;
+import io.arimadb.rpc.proto.RecurrenceTaskMessage;
+import io.arimadb.rpc.proto.ResidualRangeTaskMessage;
+import io.arimadb.rpc.proto.ResidualSummaryTaskMessage;
+import io.arimadb.rpc.proto.SummaryTaskMessage;
+import java.util.List;
+
+/** Converts between the messages of {@code chunk_tasks.proto} and the tasks that they carry. */
+public final class TaskMessages {
+    /** Lets requests and passes share a recurrence's transfers, which take milliseconds to compute for a high order. */
+    private static final LoadingCache<Recurrence.Parameters, Recurrence> RECURRENCES = Caffeine.newBuilder()
+            .maximumSize(256)
+            .softValues()
+            .executor(Runnable::run)
+            .build(Recurrence.Parameters::createRecurrence);
+
+    private TaskMessages() {}
+
+    public static ChunkTaskMessage toMessage(ChunkTask chunkTask) {
+        ChunkTaskMessage.Builder message = ChunkTaskMessage.newBuilder();
+        switch (chunkTask) {
+            case RecurrenceTask task -> message.setRecurrence(encodeRecurrenceTask(task));
+            case SummaryTask task -> {
+                message.getSummaryBuilder()
+                        .addAllDifferencing(task.differencing().periods())
+                        .setLagCount(task.lagCount())
+                        .setCenter(task.center());
+                if (task.format() != null) {
+                    message.getSummaryBuilder()
+                            .setFixedPointExponent(task.format().exponent());
+                }
+            }
+            case EnergyTask task ->
+                message.getEnergyBuilder()
+                        .addAllDifferencing(task.differencing().periods())
+                        .setCenter(task.center());
+            case ResidualRangeTask task ->
+                message.getResidualRangeBuilder()
+                        .setPlanTask(encodeRecurrenceTask(task.planTask()))
+                        .setFirstRowIndex(task.firstRowIndex())
+                        .setEndRowIndex(task.endRowIndex())
+                        .setMaxCount(task.maxCount());
+            case ResidualSummaryTask task ->
+                message.getResidualSummaryBuilder()
+                        .setPlanTask(encodeRecurrenceTask(task.planTask()))
+                        .setFirstRowIndex(task.firstRowIndex())
+                        .setLagCount(task.lagCount())
+                        .setCenter(task.center());
+            case GapResiduals task -> message.setGapResiduals(encodeGapResiduals(task));
+            case GapProducts task -> {
+                message.getGapProductsBuilder()
+                        .addAllDifferencing(task.differencing().periods())
+                        .setLagCount(task.lagCount())
+                        .setCenter(task.center());
+                if (task.residuals() != null) {
+                    message.getGapProductsBuilder().setResiduals(encodeGapResiduals(task.residuals()));
+                }
+            }
+            default -> throw new IllegalArgumentException("no message for task class " + chunkTask.getClass());
+        }
+        return message.build();
+    }
+
+    public static ChunkTask toTask(ChunkTaskMessage message) {
+        return switch (message.getTaskCase()) {
+            case RECURRENCE -> decodeRecurrenceTask(message.getRecurrence());
+            case SUMMARY -> {
+                SummaryTaskMessage task = message.getSummary();
+                yield new SummaryTask(
+                        decodeDifferencing(task.getDifferencingList()),
+                        task.getLagCount(),
+                        task.getCenter(),
+                        task.hasFixedPointExponent() ? new FixedPoint(task.getFixedPointExponent()) : null);
+            }
+            case ENERGY ->
+                new EnergyTask(
+                        decodeDifferencing(message.getEnergy().getDifferencingList()),
+                        message.getEnergy().getCenter());
+            case RESIDUAL_RANGE -> {
+                ResidualRangeTaskMessage task = message.getResidualRange();
+                yield new ResidualRangeTask(
+                        decodeRecurrenceTask(task.getPlanTask()),
+                        task.getFirstRowIndex(),
+                        task.getEndRowIndex(),
+                        task.getMaxCount());
+            }
+            case RESIDUAL_SUMMARY -> {
+                ResidualSummaryTaskMessage task = message.getResidualSummary();
+                yield new ResidualSummaryTask(
+                        decodeRecurrenceTask(task.getPlanTask()),
+                        task.getFirstRowIndex(),
+                        task.getLagCount(),
+                        task.getCenter());
+            }
+            case GAP_RESIDUALS -> decodeGapResiduals(message.getGapResiduals());
+            case GAP_PRODUCTS -> {
+                GapProductsMessage task = message.getGapProducts();
+                yield new GapProducts(
+                        decodeDifferencing(task.getDifferencingList()),
+                        task.hasResiduals() ? decodeGapResiduals(task.getResiduals()) : null,
+                        task.getLagCount(),
+                        task.getCenter());
+            }
+            case TASK_NOT_SET -> throw new IllegalArgumentException("the ChunkTaskMessage has no known task");
+        };
+    }
+
+    private static RecurrenceTaskMessage encodeRecurrenceTask(RecurrenceTask task) {
+        Recurrence.Parameters parameters = task.recurrence().getParameters();
+        RecurrenceMessage.Builder recurrence = RecurrenceMessage.newBuilder()
+                .addAllCoefficients(parameters.coefficients().asList())
+                .setDerivativeOrder(RecurrenceMessage.DerivativeOrder.valueOf(
+                        parameters.derivativeOrder().name()))
+                .setPrecision(RecurrenceMessage.Precision.valueOf(
+                        parameters.precision().name()));
+        for (Order.Factor factor : parameters.order().factors()) {
+            recurrence
+                    .addFactorsBuilder()
+                    .setP(factor.p())
+                    .setD(factor.d())
+                    .setQ(factor.q())
+                    .setPeriod(factor.period());
+        }
+        return RecurrenceTaskMessage.newBuilder()
+                .setRecurrence(recurrence)
+                .setSeriesRowCount(task.seriesRowCount())
+                .setDecayLength(task.decayLength())
+                .setSeeding(RecurrenceTaskMessage.Seeding.valueOf(task.seeding().name()))
+                .setOutput(RecurrenceTaskMessage.Output.valueOf(task.output().name()))
+                .setGroupLength(task.groups().length())
+                .setSkippedChunkCount(task.groups().skippedCount())
+                .build();
+    }
+
+    private static RecurrenceTask decodeRecurrenceTask(RecurrenceTaskMessage task) {
+        RecurrenceMessage recurrence = task.getRecurrence();
+        List<Order.Factor> factors = recurrence.getFactorsList().stream()
+                .map(factor -> new Order.Factor(factor.getP(), factor.getD(), factor.getQ(), factor.getPeriod()))
+                .toList();
+        Recurrence.Parameters parameters = new Recurrence.Parameters(
+                new Order(factors),
+                ImmutableDoubleArray.copyOf(recurrence.getCoefficientsList()),
+                DerivativeOrder.valueOf(recurrence.getDerivativeOrder().name()),
+                Precision.valueOf(recurrence.getPrecision().name()));
+        return new RecurrenceTask(
+                RECURRENCES.get(parameters),
+                task.getSeriesRowCount(),
+                task.getDecayLength(),
+                RecurrenceTask.Seeding.valueOf(task.getSeeding().name()),
+                RecurrenceTask.Output.valueOf(task.getOutput().name()),
+                new ChunkGroups(task.getGroupLength(), task.getSkippedChunkCount()));
+    }
+
+    private static GapResidualsMessage encodeGapResiduals(GapResiduals task) {
+        return GapResidualsMessage.newBuilder()
+                .setSeriesRowCount(task.seriesRowCount())
+                .setHistoryLength(task.historyLength())
+                .addAllValuePolynomial(task.valuePolynomial().asList())
+                .addAllResidualPolynomial(task.residualPolynomial().asList())
+                .setIntercept(task.intercept())
+                .build();
+    }
+
+    private static GapResiduals decodeGapResiduals(GapResidualsMessage task) {
+        return new GapResiduals(
+                task.getSeriesRowCount(),
+                task.getHistoryLength(),
+                ImmutableDoubleArray.copyOf(task.getValuePolynomialList()),
+                ImmutableDoubleArray.copyOf(task.getResidualPolynomialList()),
+                task.getIntercept());
+    }
+
+    private static Differencing decodeDifferencing(List<Integer> periods) {
+        return new Differencing(List.copyOf(periods));
+    }
+}

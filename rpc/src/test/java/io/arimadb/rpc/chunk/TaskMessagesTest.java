@@ -1,0 +1,95 @@
+package io.arimadb.rpc.chunk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.ImmutableDoubleArray;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.arimadb.model.Order;
+import io.arimadb.model.diagnostics.GapProducts;
+import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.kernel.Recurrence;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.kernel.RecurrenceTask.Output;
+import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.series.ChunkGroups;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.EnergyTask;
+import io.arimadb.model.summary.ResidualRangeTask;
+import io.arimadb.model.summary.ResidualSummaryTask;
+import io.arimadb.model.summary.SummaryTask;
+import io.arimadb.rpc.proto.ChunkTaskMessage;
+import java.util.List;
+import org.apache.commons.numbers.core.DD;
+import org.junit.jupiter.api.Test;
+
+class TaskMessagesTest {
+    private static final Order ORDER = new Order(List.of(new Order.Factor(1, 2, 0, 1), new Order.Factor(0, 1, 1, 48)));
+    private static final DD[] COEFFICIENTS = {DD.ofSum(0.3, 1e-20), DD.of(-0.6)};
+
+    @Test
+    void everyTaskEqualsItsDecodedMessage() throws InvalidProtocolBufferException {
+        Differencing differencing = Differencing.of(ORDER);
+        RecurrenceTask planTask =
+                createTask(DerivativeOrder.VALUE, Precision.DOUBLE).withOutput(Output.RESIDUALS);
+        GapResiduals residuals = new GapResiduals(
+                1L << 33, 1100, ImmutableDoubleArray.of(1, -0.5), ImmutableDoubleArray.of(1, -0.0, 0.4), 2.5);
+        List<ChunkTask> tasks = List.of(
+                new SummaryTask(differencing, 64, -0.0, null),
+                new SummaryTask(differencing, 1024, 1.5, new FixedPoint(0)),
+                new SummaryTask(Differencing.NONE, 1024, 1.5, new FixedPoint(-40)),
+                new EnergyTask(differencing, 0.1),
+                new ResidualRangeTask(planTask, 1L << 32, 1L << 33, 7),
+                new ResidualSummaryTask(planTask, 51, 20, 0.25),
+                residuals,
+                new GapProducts(differencing, null, 30, 0.5),
+                new GapProducts(Differencing.NONE, residuals, 30, 0));
+        for (ChunkTask task : tasks) {
+            assertThat(copyThroughBytes(task)).isEqualTo(task).hasSameHashCodeAs(task);
+        }
+    }
+
+    @Test
+    void everyEnumConstantHasAProtobufCounterpart() throws InvalidProtocolBufferException {
+        for (DerivativeOrder derivativeOrder : DerivativeOrder.values()) {
+            for (Precision precision : Precision.values()) {
+                for (Seeding seeding : Seeding.values()) {
+                    for (Output output : Output.values()) {
+                        RecurrenceTask task = createTask(derivativeOrder, precision)
+                                .withSeeding(seeding)
+                                .withOutput(output)
+                                .withGroups(new ChunkGroups(8, 3));
+                        assertThat(copyThroughBytes(task)).isEqualTo(task);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void passesOfOneRecurrenceShareItsInstance() throws InvalidProtocolBufferException {
+        RecurrenceTask task = createTask(DerivativeOrder.GRADIENT, Precision.DOUBLE);
+
+        RecurrenceTask firstPass = (RecurrenceTask) copyThroughBytes(task.withOutput(Output.END_STATE));
+        RecurrenceTask secondPass = (RecurrenceTask) copyThroughBytes(task);
+
+        assertThat(secondPass.recurrence()).isSameAs(firstPass.recurrence());
+    }
+
+    private static RecurrenceTask createTask(DerivativeOrder derivativeOrder, Precision precision) {
+        return new RecurrenceTask(
+                new Recurrence(ORDER, COEFFICIENTS, derivativeOrder, precision),
+                1L << 33,
+                5000,
+                Seeding.NONE,
+                Output.SUMS);
+    }
+
+    private static ChunkTask copyThroughBytes(ChunkTask task) throws InvalidProtocolBufferException {
+        return TaskMessages.toTask(
+                ChunkTaskMessage.parseFrom(TaskMessages.toMessage(task).toByteString()));
+    }
+}
