@@ -4,7 +4,7 @@ import io.arimadb.cli.load.file.Row;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The encoded rows of a part of a file, and what only the whole file can settle. {@link FileAssembler} merges them. */
+/** The encoded rows of a part of a file, and what only the whole file can decide. {@link FileAssembler} merges them. */
 final class EncodedPart {
     final CopyBuffer rows = new CopyBuffer();
     final KeySample keySample = new KeySample();

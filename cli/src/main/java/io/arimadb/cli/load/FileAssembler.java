@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Receives the encoded parts of one file in order, and at its end settles what depends on all of them. */
+/** Receives the encoded parts of one file in order, and at its end decides what depends on all of them. */
 final class FileAssembler {
     private final RowEncoder encoder;
     private final KeySample keySample = new KeySample();

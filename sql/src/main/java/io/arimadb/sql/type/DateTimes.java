@@ -27,7 +27,7 @@ public final class DateTimes {
 
     private static final long MAX_EPOCH_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
 
-    private static final ImmutableMap<String, String> UNITS_BY_SPELLING = indexUnits("""
+    private static final ImmutableMap<String, String> UNITS_BY_ALIAS = indexUnits("""
             microsecond microseconds us usec usecs usecond useconds
             millisecond milliseconds ms msec msecs msecond mseconds
             second seconds s sec secs
@@ -48,14 +48,14 @@ public final class DateTimes {
         ImmutableMap.Builder<String, String> units = ImmutableMap.builder();
         lines.lines()
                 .map(Splitter.on(' ')::splitToList)
-                .forEach(spellings -> spellings.forEach(spelling -> units.put(spelling, spellings.getFirst())));
+                .forEach(aliases -> aliases.forEach(alias -> units.put(alias, aliases.getFirst())));
         return units.buildOrThrow();
     }
 
     /** Returns the singular name of a unit such as {@code HRS}. Any other word is returned in lower case. */
-    public static String normalizeUnit(String spelling) {
-        String lowerCase = Ascii.toLowerCase(spelling);
-        return requireNonNullElse(UNITS_BY_SPELLING.get(lowerCase), lowerCase);
+    public static String normalizeUnit(String alias) {
+        String lowerCase = Ascii.toLowerCase(alias);
+        return requireNonNullElse(UNITS_BY_ALIAS.get(lowerCase), lowerCase);
     }
 
     public static long toEpochMicros(Instant instant) {

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class Admission {
-    /** How long a restart waits to hear from every peer before it settles for a majority. */
+    /** How long a restart waits to hear from every peer before it accepts a majority. */
     static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
