@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.coordinator.catalog.User;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
@@ -17,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Small versions of {@code arimadb bench overload}: an analyst is at a limit, and the administrator is not affected. */
 class OverloadTest extends SqlTestBase {
@@ -36,8 +36,7 @@ class OverloadTest extends SqlTestBase {
     void checkThatAllMemoryIsReleased() throws SQLException {
         analyst.close();
         connection.close();
-        await().atMost(TIMEOUT)
-                .until(() -> budget.getUserBytes(USER) == 0 && budget.getUserBytes(User.FIRST_ADMINISTRATOR) == 0);
+        await().atMost(TIMEOUT).until(() -> budget.getReservedBytes() == budget.getUserBytes("(caches)"));
     }
 
     /** Series that earlier tests left in the cache hold a part of the budget. */
@@ -74,6 +73,25 @@ class OverloadTest extends SqlTestBase {
                     .hasMessageContainingAll("a table scan", USER, "memory budget");
             assertThat(queryRows("SELECT count(DISTINCT ts) FROM t")).containsExactly("100000");
         }
+    }
+
+    @Test
+    void canceledSessionWhoseClientDoesNotReadIsClosed() throws SQLException {
+        PGConnection client = analyst.unwrap(PGConnection.class);
+        String activity = "SELECT state FROM pg_stat_activity WHERE pid = " + client.getBackendPID();
+        // The call returns at the first bytes of the only row, which exceeds the socket buffers.
+        client.getCopyAPI()
+                .copyOut("COPY (SELECT string_agg(repeat('x', 1000000), '') FROM generate_series(1, 16)) TO STDOUT");
+        client.cancelQuery();
+        await().atMost(TIMEOUT).until(() -> queryRows(activity).isEmpty());
+    }
+
+    @Test
+    void resultRowPastItsLimitIsRefused() throws SQLException {
+        assertSqlError(
+                "54000",
+                () -> execute(analyst, "SELECT string_agg(repeat('x', 1000000), '') FROM generate_series(1, 34)"));
+        assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
     }
 
     @Test

@@ -89,6 +89,12 @@ class SessionControlTest extends SqlTestBase {
         assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("0");
     }
 
+    @Test
+    void setConfigAcceptsOnlyTheCurrentValue() throws SQLException {
+        assertThat(queryRows("SELECT set_config('TimeZone', 'UTC', false)")).containsExactly("UTC");
+        assertSqlError("0A000", () -> execute("SELECT set_config('TimeZone', 'Europe/Berlin', false)"));
+    }
+
     private CompletableFuture<?> startSleep(String expectedSqlState) {
         String sql = "SELECT pg_sleep(100000)";
         CompletableFuture<?> failure = CompletableFuture.runAsync(
