@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -133,6 +134,13 @@ public record Order(List<Factor> factors) {
     /** Returns the number of rows that differencing consumes. */
     public int getDifferencingLag() {
         return sum(factors, f -> f.d() * f.period());
+    }
+
+    /** Returns the period of each single difference. */
+    public List<Integer> listDifferencePeriods() {
+        return factors.stream()
+                .flatMap(factor -> Collections.nCopies(factor.d(), factor.period()).stream())
+                .toList();
     }
 
     /** Returns the number of leading rows that serve only as lags, which is R's {@code n.cond}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.FitOptions.InitialValues;
+import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
 
@@ -13,7 +14,7 @@ public final class FitAssertions {
     public static final double TOLERANCE = 1e-6;
 
     /** Turns off both kinds of seeding, so that the lagged iteration does all the work. */
-    static final FitOptions UNSEEDED =
+    public static final FitOptions UNSEEDED =
             FitOptions.DEFAULT.withInitialValues(InitialValues.ZERO).withSeedStates(false);
 
     private FitAssertions() {}
@@ -26,7 +27,7 @@ public final class FitAssertions {
         return Estimator.fitSequential(MemorySegment.ofArray(values), Order.parse(order), options);
     }
 
-    static FittedModel fitChunked(double[] values, String order, FitOptions options, int chunkCount) {
+    public static FittedModel fitChunked(double[] values, String order, FitOptions options, int chunkCount) {
         return Estimator.fit(
                 LocalSeries.of(values, Math.min(chunkCount, values.length)),
                 Order.parse(order),

@@ -46,7 +46,7 @@ public final class Oracle {
     }
 
     /** Returns the stationary point next to {@code start}. It differs from {@code start} by the error of the latter. */
-    double[] refineMinimum(double[] start) {
+    public double[] refineMinimum(double[] start) {
         double[] coefficients = start.clone();
         for (int step = 0; step < NEWTON_STEP_COUNT; step++) {
             double[] gradient = computeGradient(coefficients);
@@ -67,11 +67,11 @@ public final class Oracle {
         return coefficients;
     }
 
-    double computeSumOfSquares(double[] coefficients) {
+    public double computeSumOfSquares(double[] coefficients) {
         return Arrays.stream(computeResiduals(coefficients)).map(e -> e * e).sum();
     }
 
-    double computeLogLikelihood(double[] coefficients) {
+    public double computeLogLikelihood(double[] coefficients) {
         double variance = computeSumOfSquares(coefficients)
                 / (differenced.length - expand(coefficients, true, -1).lastKey());
         return -differenced.length / 2.0 * (1 + Math.log(2 * Math.PI * variance));

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class PackageDependencyTest {
     /** The top-level packages that still contain a cycle. Remove one when its cycles are gone, and add none. */
-    private static final Set<String> MODULES_WITH_CYCLES = Set.of("benchmarks", "cli", "model", "testing");
+    private static final Set<String> MODULES_WITH_CYCLES = Set.of("benchmarks", "cli", "testing");
 
     private static final Pattern PACKAGE = Pattern.compile("^package io\\.arimadb\\.([a-z0-9.]+);", Pattern.MULTILINE);
     private static final Pattern REFERENCE = Pattern.compile("io\\.arimadb\\.([a-z0-9.]+)\\.[A-Z]");

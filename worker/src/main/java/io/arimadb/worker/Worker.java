@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.kernel.KernelWarmUp;
+import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
@@ -117,7 +118,7 @@ public final class Worker implements AutoCloseable {
     private void warmUp() {
         try {
             waitForBlocks(WARM_UP_BLOCK_BYTES);
-            KernelWarmUp.startInBackground();
+            KernelWarmUp.startInBackground(SummaryTask::warmUpLoops);
             chunkStore.maintainMemoryReserve();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

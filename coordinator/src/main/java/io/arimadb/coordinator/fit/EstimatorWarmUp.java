@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.series.LocalSeries;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.TableSeries;
-import io.arimadb.model.Estimator;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.estimator.Estimator;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
 import java.util.List;

@@ -7,13 +7,13 @@ import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
-import io.arimadb.model.summary.SummaryTask;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Compiles the kernels of all {@linkplain RecurrenceShape#isCommon common} shapes before a fit needs them. Other kernels are compiled once they are hot. */
@@ -34,24 +34,28 @@ public final class KernelWarmUp {
     /**
      * Returns at once. The first call starts about ten seconds of background work, so call it only once the process has reason
      * to expect millions of rows.
+     *
+     * @param summaryWarmUp runs first, on the same chunk and thread, because a search starts with a summary
      */
-    public static void startInBackground() {
+    public static void startInBackground(Consumer<ChunkValues> summaryWarmUp) {
         if (!IS_STARTED.getAndSet(true)) {
-            LoopCompiler.EXECUTOR.execute(KernelWarmUp::runCommonSearch);
+            LoopCompiler.EXECUTOR.execute(() -> runCommonSearch(summaryWarmUp));
         }
     }
 
-    private static void runCommonSearch() {
+    private static void runCommonSearch(Consumer<ChunkValues> summaryWarmUp) {
         double[] values = new SplittableRandom(0).doubles(ROW_COUNT).toArray();
         // Compiled code is specific to the kind of arena, and a worker's chunks are in shared ones.
         try (Arena arena = Arena.ofShared()) {
-            runTasks(ChunkValues.write(values, ROW_COUNT, arena.allocate(ChunkValues.getByteSize(ROW_COUNT))), values);
+            ChunkValues chunk =
+                    ChunkValues.write(values, ROW_COUNT, arena.allocate(ChunkValues.getByteSize(ROW_COUNT)));
+            summaryWarmUp.accept(chunk);
+            runTasks(chunk, values);
         }
     }
 
     /** Compiles the loops that only the first chunks of a series need last. */
     private static void runTasks(ChunkValues chunk, double[] history) {
-        SummaryTask.warmUpLoops(chunk);
         List<Recurrence> recurrences = listCommonRecurrences();
         recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().steady()));
         try (BudgetedCache cache = new BudgetedCache(new MemoryBudget(4 * CACHE_BYTES), "the warm-up", CACHE_BYTES)) {

@@ -10,7 +10,6 @@ import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import io.arimadb.model.kernel.RecurrenceDefinition.Gain;
 import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
-import io.arimadb.model.summary.Differencing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ public final class Recurrence {
                 ? DoubleDoubles.getHighParts(coefficients)
                 : Doubles.concat(DoubleDoubles.getHighParts(coefficients), DoubleDoubles.getLowParts(coefficients));
         Arrays.setAll(weights, i -> -weights[i]);
-        rowFormat = new DifferencedRows.Format(Differencing.of(order).periods(), precision);
+        rowFormat = new DifferencedRows.Format(order.listDifferencePeriods(), precision);
     }
 
     /** Returns the number of scans after which, up to rounding, all states are exact; 0 if there is no state. */

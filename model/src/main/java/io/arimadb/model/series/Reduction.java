@@ -1,7 +1,5 @@
 package io.arimadb.model.series;
 
-import io.arimadb.model.summary.FilterEnergies;
-
 /** How the sums of adjacent ranges of chunks combine. */
 public enum Reduction {
     /** Floating-point addition, whose bits depend on the shape of the merge tree. */

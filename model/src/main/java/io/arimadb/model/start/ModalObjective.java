@@ -4,8 +4,9 @@ import com.google.common.base.Suppliers;
 import io.arimadb.model.Order;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.FilterEnergies;
+import io.arimadb.model.summary.EnergyTask;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +48,7 @@ final class ModalObjective {
                 ? factor.d() - 1
                 : factor.d();
         summary = SeriesSummary.of(series, createDifferencing(d), lagCount);
-        energies = Suppliers.memoize(() -> FilterEnergies.of(series, createDifferencing(d), summary));
+        energies = Suppliers.memoize(() -> EnergyTask.getEnergies(series, createDifferencing(d), summary));
         form = new ModalForm(summary, factor, factor.d() - d);
     }
 

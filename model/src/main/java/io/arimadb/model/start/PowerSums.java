@@ -1,6 +1,6 @@
 package io.arimadb.model.start;
 
-import io.arimadb.model.summary.FilterEnergies;
+import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.summary.SeriesSummary;
 import org.apache.commons.numbers.core.DD;
 

@@ -1,8 +1,8 @@
 package io.arimadb.model.start;
 
 import io.arimadb.model.Order;
-import io.arimadb.model.RowIteration.HessianSource;
 import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.start.Descent.End;
 import io.arimadb.model.start.SummaryObjective.Estimate;

@@ -1,9 +1,7 @@
 package io.arimadb.model.summary;
 
 import io.arimadb.model.Order;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -15,9 +13,7 @@ public record Differencing(List<Integer> periods) {
     public static final Differencing NONE = new Differencing(List.of());
 
     public static Differencing of(Order order) {
-        List<Integer> periods = new ArrayList<>();
-        order.factors().forEach(factor -> periods.addAll(Collections.nCopies(factor.d(), factor.period())));
-        return new Differencing(List.copyOf(periods));
+        return new Differencing(order.listDifferencePeriods());
     }
 
     /** Returns the number of rows that the differencing consumes. */

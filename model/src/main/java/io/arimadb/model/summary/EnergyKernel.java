@@ -1,9 +1,10 @@
 package io.arimadb.model.summary;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+import static io.arimadb.model.series.FilterEnergies.ROOT_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
-import static io.arimadb.model.summary.FilterEnergies.ROOT_COUNT;
 
+import io.arimadb.model.series.FilterEnergies;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;

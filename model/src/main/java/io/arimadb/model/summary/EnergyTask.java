@@ -4,6 +4,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
@@ -13,12 +14,27 @@ import java.util.List;
 
 /** The chunk task whose sums are the {@link FilterEnergies} of the differenced values minus {@code center}. */
 public record EnergyTask(Differencing differencing, double center) implements ChunkTask {
-    private record CacheKey(Differencing differencing, double center, ImmutableDoubleArray history)
+    private record ChunkKey(Differencing differencing, double center, ImmutableDoubleArray history)
             implements StatisticKey {
         @Override
         public long estimateBytes() {
             return ((long) FilterEnergies.RANGE_LENGTH + history.length()) * Double.BYTES;
         }
+    }
+
+    private record SeriesKey(Differencing differencing) implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return 3L * FilterEnergies.ROOT_COUNT * Double.BYTES;
+        }
+    }
+
+    /** Returns the energies of the centered series that {@code summary} describes, which all fits share. */
+    public static FilterEnergies getEnergies(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
+        return series.memoize(
+                new SeriesKey(differencing),
+                FilterEnergies.class,
+                () -> computeEnergies(series, differencing, summary.getCenter()));
     }
 
     /** Returns the energies of the differenced series minus {@code center}. */
@@ -49,7 +65,7 @@ public record EnergyTask(Differencing differencing, double center) implements Ch
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] range = chunk.memoize(
-                new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),
+                new ChunkKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),
                 double[].class,
                 () -> EnergyKernel.compute(new CenteredChunk(chunk, input.history(), differencing, center))
                         .encodeRange(FilterEnergies.computePowers(chunk.getRowCount())));

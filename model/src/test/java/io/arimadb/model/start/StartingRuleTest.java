@@ -7,12 +7,12 @@ import static io.arimadb.model.TestSeries.readDemand;
 import static io.arimadb.model.TestSeries.simulateAr1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.series.ChunkedSeries;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.series.LocalSeries;
 import java.util.Collections;
 import java.util.List;

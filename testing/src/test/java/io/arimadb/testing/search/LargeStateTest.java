@@ -3,11 +3,11 @@ package io.arimadb.testing.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Doubles;
-import io.arimadb.model.Estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.testing.ProcessCluster;

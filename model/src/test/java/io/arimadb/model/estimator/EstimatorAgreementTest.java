@@ -1,4 +1,4 @@
-package io.arimadb.model;
+package io.arimadb.model.estimator;
 
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.UNSEEDED;
@@ -16,7 +16,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Oracle;
+import io.arimadb.model.Order;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.series.ChunkTask;

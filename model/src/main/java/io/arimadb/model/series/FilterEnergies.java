@@ -1,8 +1,6 @@
-package io.arimadb.model.summary;
+package io.arimadb.model.series;
 
 import com.google.common.primitives.Doubles;
-import io.arimadb.model.series.ChunkedSeries;
-import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -27,26 +25,11 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
             .mapToDouble(node -> 2 / (1 + StrictMath.exp(LOGARITHM_STEP * node - FIRST_LOGARITHM)))
             .toArray();
 
-    private record CacheKey(Differencing differencing) implements StatisticKey {
-        @Override
-        public long estimateBytes() {
-            return 3L * ROOT_COUNT * Double.BYTES;
-        }
-    }
-
-    /** Returns the energies of the centered series that {@code summary} describes, which all fits share. */
-    public static FilterEnergies of(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
-        return series.memoize(
-                new CacheKey(differencing),
-                FilterEnergies.class,
-                () -> EnergyTask.computeEnergies(series, differencing, summary.getCenter()));
-    }
-
-    static FilterEnergies createEmpty() {
+    public static FilterEnergies createEmpty() {
         return new FilterEnergies(new double[ROOT_COUNT], new double[ROOT_COUNT], new double[ROOT_COUNT]);
     }
 
-    static FilterEnergies fromArray(double[] array) {
+    public static FilterEnergies fromArray(double[] array) {
         return new FilterEnergies(
                 Arrays.copyOfRange(array, 0, ROOT_COUNT),
                 Arrays.copyOfRange(array, ROOT_COUNT, 2 * ROOT_COUNT),
@@ -59,14 +42,14 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
     }
 
     /** Returns {@code r^exponent} for each node. */
-    static double[] computePowers(long exponent) {
+    public static double[] computePowers(long exponent) {
         return Arrays.stream(DISTANCES)
                 .map(distance -> StrictMath.exp(exponent * StrictMath.log1p(-distance)))
                 .toArray();
     }
 
     /** Returns these energies and {@code powers}, the {@link #computePowers} of their row count, as one array. */
-    double[] encodeRange(double[] powers) {
+    public double[] encodeRange(double[] powers) {
         return Doubles.concat(halfEnergies, heads, tails, powers);
     }
 
@@ -84,7 +67,7 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
      * @param powers {@link #computePowers} of this range's row count, which is updated too
      * @param nextPowers the same for {@code next}
      */
-    void append(FilterEnergies next, double[] powers, double[] nextPowers) {
+    public void append(FilterEnergies next, double[] powers, double[] nextPowers) {
         for (int node = 0; node < ROOT_COUNT; node++) {
             double crossTerm = tails[node] * next.heads[node];
             halfEnergies[node] += next.halfEnergies[node] + (crossTerm - DISTANCES[node] * crossTerm);

@@ -1,4 +1,4 @@
-package io.arimadb.model;
+package io.arimadb.model.estimator;
 
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.UNSEEDED;
@@ -15,6 +15,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Oracle;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.TestSeries;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;

@@ -1,12 +1,8 @@
-package io.arimadb.model;
+package io.arimadb.model.optimizer;
 
+import io.arimadb.model.FitListener;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
-import io.arimadb.model.optimizer.NewtonOptimizer;
-import io.arimadb.model.optimizer.ParameterTransform;
-import io.arimadb.model.optimizer.Quadratic;
-import io.arimadb.model.optimizer.RoundingCheck;
-import io.arimadb.model.optimizer.StartConfirmation;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;

@@ -1,15 +1,18 @@
-package io.arimadb.model;
+package io.arimadb.model.optimizer;
 
 import static io.arimadb.model.kernel.Precision.COMPENSATED;
 import static io.arimadb.model.kernel.Precision.DOUBLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
 import io.arimadb.model.iteration.Evaluation;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
-import io.arimadb.model.optimizer.StartConfirmation;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.start.Start;

@@ -1,13 +1,13 @@
-package io.arimadb.model;
+package io.arimadb.model.optimizer;
 
-import io.arimadb.model.RowIteration.HessianSource;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.FitListener;
 import io.arimadb.model.iteration.Evaluation;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
-import io.arimadb.model.optimizer.NewtonOptimizer;
-import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.function.Function;
 import org.apache.commons.numbers.core.DD;
 

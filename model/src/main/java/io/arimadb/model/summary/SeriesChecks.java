@@ -1,9 +1,9 @@
-package io.arimadb.model;
+package io.arimadb.model.summary;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.SeriesSummary;
+import io.arimadb.model.Arguments;
+import io.arimadb.model.Order;
 
 /** Rejects the series on which an order has no estimate. */
 public final class SeriesChecks {
@@ -15,7 +15,7 @@ public final class SeriesChecks {
     private SeriesChecks() {}
 
     /** Requires more residuals after the longest MA lag than there are coefficients, and at least two. */
-    static void checkRowCount(long rowCount, Order order, boolean includeMean) {
+    public static void checkRowCount(long rowCount, Order order, boolean includeMean) {
         int coefficientCount = order.getCoefficientCount() + (includeMean ? 1 : 0);
         int requiredCount = order.getConditioningRowCount() + order.getMaLag() + Math.max(coefficientCount, 1) + 1;
         Arguments.checkRowCount("order " + order, rowCount, requiredCount);
@@ -34,7 +34,7 @@ public final class SeriesChecks {
         }
     }
 
-    static void checkResidualVariation(SeriesSummary summary, Order order, double sumOfSquares) {
+    public static void checkResidualVariation(SeriesSummary summary, Order order, double sumOfSquares) {
         if (isRoundingError(sumOfSquares / summary.getRowCount(), summary, order)) {
             throw createException(
                     "order " + order + " reproduces the series exactly: the residual variance is 0 up to rounding");
