@@ -47,7 +47,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
             if (difference.isEmpty()) {
                 difference = compareBits(reference.runSearch(rows, search.spec()));
                 if (difference.isEmpty()) {
-                    return reference.sharesEstimator() ? checkBridgedPasses(rows) : Optional.empty();
+                    return checkBridgedPasses(rows, reference);
                 }
                 violation = Violation.Kind.NONDETERMINISTIC_MODEL.createViolation("%s; %s", difference.get(), search);
             } else if (violation.kind() == Violation.Kind.WRONG_MODEL) {
@@ -58,7 +58,8 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
         return Optional.of(violation);
     }
 
-    private Optional<Violation> checkBridgedPasses(Rows rows) {
+    /** Another version may not bridge gaps by default, and then its passes must have the fit's own row count. */
+    private Optional<Violation> checkBridgedPasses(Rows rows, Reference reference) {
         for (ObservedFit fit : fits) {
             if (search.spec().bridgesGaps(fit)) {
                 int rowCount = search.spec()
@@ -66,7 +67,8 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
                         .values()
                         .length;
                 for (Event.Pass pass : passes) {
-                    if (pass.fitId() == fit.fitId() && pass.rowCount() != rowCount) {
+                    boolean isUnbridged = !reference.sharesEstimator() && pass.rowCount() == fit.getCount("row_count");
+                    if (pass.fitId() == fit.fitId() && pass.rowCount() != rowCount && !isUnbridged) {
                         return Optional.of(Violation.Kind.WRONG_PASS.createViolation(
                                 "%s has %d rows with its bridges, but %s", fit, rowCount, pass));
                     }

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,7 @@ class HistoryCheckerTest {
     private static final Interval SECOND_READ = new Interval(90, 100);
 
     private SearchSpec spec = new SearchSpec("(2,1,1)", 100, 0, OnGap.IGNORE, false);
+    private boolean sharesEstimator = true;
     private final Change load =
             new WorkloadTable(TABLE, 4000, new SplittableRandom(1)).createInitialChange(new SplittableRandom(2));
     private final Change correction = new Change(
@@ -84,8 +86,9 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3997, 3999, 4001})
-    void detectsPassThatMiscountsBridgedRows(int wrongRowCount) {
+    @CsvSource({"3997, true", "3999, true", "4001, true", "3900, false", "4001, false"})
+    void detectsPassThatMiscountsBridgedRows(int wrongRowCount, boolean isSameVersion) {
+        sharesEstimator = isSameVersion;
         spec = new SearchSpec(spec.orders(), spec.chunkRows(), 0, null, false);
         Change deletion =
                 new Change(2, Change.Kind.DELETE, 500, ImmutableDoubleArray.of(Double.NaN, Double.NaN, Double.NaN));
@@ -246,9 +249,18 @@ class HistoryCheckerTest {
     }
 
     private List<Kind> findViolations() {
-        return HistoryChecker.checkHistory(new History(events), (rows, _) -> List.of(fitRows(rows, MergeFault.NONE)))
-                .violations()
-                .stream()
+        Reference reference = new Reference() {
+            @Override
+            public List<ObservedFit> runSearch(Rows rows, SearchSpec searchSpec) {
+                return List.of(fitRows(rows, MergeFault.NONE));
+            }
+
+            @Override
+            public boolean sharesEstimator() {
+                return sharesEstimator;
+            }
+        };
+        return HistoryChecker.checkHistory(new History(events), reference).violations().stream()
                 .map(Violation::kind)
                 .toList();
     }
