@@ -59,3 +59,24 @@ enters two terms at a time. Refining every order of the lattice also built long 
 nobody had asked for (1,342 passes against 359 on white noise). So the lattice only explores, on the first level, and just
 the chain in q is refined. In a second comparison that left 8 such fits, against 18 without the smaller p. All 72 orders of
 `(0..5,0..2,0..3)` take about 0.3 s on one core of a loaded machine.
+
+## Ridges
+
+Column `law` of R's Seatbelts is one step, so its difference is an impulse, and every model whose AR and MA roots cancel has
+SSE 1. Newton's method divides rounding noise by a zero eigenvalue there. Whether a run converged, and where, depended on the
+chunking, even from a bit-identical start. The first large surveys had left that column out.
+
+`(0..5,0..2,0..5)`, 108 orders, in chunks of 7 rows:
+
+| Design | Different coefficients | Only one completes | Sequential failures |
+|---|---|---|---|
+| A confirmed start needs no step, without a bound on the rounding error (unsafe elsewhere) | 0 | 2 | 7 |
+| With that bound, and the run on the tiles decides whether a fit fails | 6 | 4 | 14 |
+| Also, a start that ties with a nested minimum moves there, and only the tiles may step from it | 0 | 0 | 0 |
+
+A threshold on the Hessian's condition was rejected on paper: sound fits next to a unit root are ill-conditioned too. A ridge of
+cancelling roots always contains a nested order, so the tie identifies it. An unneeded coefficient ties by chance in about one
+fit in a thousand; the sequential fit then checks the sum of squares, to 1e-8, instead of the minimum.
+
+A related case came up once in 62,160 pairs: (5,1,5) converged on the tiles, and the chunked run from that point took 23 steps
+without changing a digit of the SSE, and failed. Such a run now returns the point of the tiles.

@@ -27,6 +27,7 @@ import io.arimadb.model.summary.SeriesChecks;
 import io.arimadb.model.summary.SeriesSummary;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Fits ARIMA models by conditional sum of squares: chooses a start on the series' summary, and iterates on the rows until
@@ -40,6 +41,9 @@ public final class Estimator {
      * rounding error of the chunking, so it is taken on the canonical tiles.
      */
     private static final int MAX_DIRECT_STEP_COUNT = 2;
+
+    /** The rows must reproduce the sum of squares of a minimum of the tiles this closely. */
+    private static final double MAX_RELATIVE_ERROR = 1e-8;
 
     private final FitOptions options;
     private final StartingRule startingRule;
@@ -107,7 +111,7 @@ public final class Estimator {
         listener.onPhase(FitPhase.ITERATING);
         HessianSource hessians = levels.getHessianSource(start);
         int earlierPassCount = 0;
-        if (isCanonical || start.isExact()) {
+        if (!start.isTied() && (isCanonical || start.isExact())) {
             int maxStepCount = isCanonical ? RowIteration.MAX_STEP_COUNT : MAX_DIRECT_STEP_COUNT;
             RowIteration.Result result = RowIteration.minimize(
                     rowsFactory,
@@ -124,22 +128,38 @@ public final class Estimator {
             earlierPassCount = result.passCount();
         }
         Start minimum = startingRule.iterateOnTiles(tiles, order);
-        RowIteration.Result result =
-                RowIteration.minimize(rowsFactory, rowCount, transform, minimum.point(), hessians, listener);
+        // A second run could converge by the chance of its rounding, where a fit on the tiles fails.
+        checkConvergence(order, summary, minimum.sumOfSquares(), minimum.isExact());
+        IntFunction<RowIteration.Result> iteration = maxStepCount -> RowIteration.minimize(
+                rowsFactory, rowCount, transform, minimum.point(), hessians, listener, maxStepCount, null);
+        // Along a ridge, the rounding error of the chunking would decide where a step ends.
+        RowIteration.Result result = iteration.apply(minimum.isTied() ? 0 : RowIteration.MAX_STEP_COUNT);
+        if (!result.converged()
+                && Math.abs(result.sumOfSquares().value() / minimum.sumOfSquares() - 1) < MAX_RELATIVE_ERROR) {
+            // Steps at the level of rounding noise need not converge again, so the minimum of the tiles stands.
+            if (result.stepCount() > 0) {
+                earlierPassCount += result.passCount();
+                result = iteration.apply(0);
+            }
+            result = result.withConverged(Double.isFinite(result.sumOfSquares().value()));
+        }
         return createModel(order, levels, rowCount, result, earlierPassCount + minimum.getPassCount());
+    }
+
+    private static void checkConvergence(Order order, SeriesSummary summary, double sumOfSquares, boolean converged) {
+        SeriesChecks.checkResidualVariation(summary, order, sumOfSquares);
+        if (!converged) {
+            throw new ArimadbException(
+                    ErrorCode.NOT_CONVERGED,
+                    "order " + order + " did not converge, probably because the rows do not determine its coefficients;"
+                            + " lower p or q, or change d");
+        }
     }
 
     private static FittedModel createModel(
             Order order, SummaryLevels levels, long rowCount, RowIteration.Result result, int earlierPassCount) {
         SeriesSummary summary = levels.getSummary();
-        SeriesChecks.checkResidualVariation(
-                summary, order, result.sumOfSquares().value());
-        if (!result.converged()) {
-            throw new ArimadbException(
-                    ErrorCode.NOT_CONVERGED,
-                    "order " + order + " did not converge in " + result.stepCount()
-                            + " steps: the rows do not determine its coefficients; lower p or q, or change d");
-        }
+        checkConvergence(order, summary, result.sumOfSquares().value(), result.converged());
         return new FittedModel(
                 order,
                 result.coefficients(),

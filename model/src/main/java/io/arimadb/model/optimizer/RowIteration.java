@@ -40,7 +40,11 @@ public final class RowIteration {
             double[] lastResiduals,
             int stepCount,
             int passCount,
-            boolean converged) {}
+            boolean converged) {
+        public Result withConverged(boolean value) {
+            return new Result(point, coefficients, sumOfSquares, lastResiduals, stepCount, passCount, value);
+        }
+    }
 
     private RowIteration() {}
 
@@ -60,7 +64,8 @@ public final class RowIteration {
     }
 
     /**
-     * Takes at most {@code maxStepCount} steps, apart from those that a restart discards.
+     * Takes at most {@code maxStepCount} steps, apart from those that a restart discards. With 0 it only evaluates
+     * {@code startPoint}, in compensated arithmetic unless doubles show it to be a minimum.
      *
      * @param confirmation null unless {@code startPoint} is a minimum of the source of {@code hessians}
      */
@@ -87,7 +92,7 @@ public final class RowIteration {
                     return isAccurate;
                 });
         int stepCount = minimum.stepCount();
-        if (!minimum.converged() && stepCount < maxStepCount) {
+        if (!minimum.converged() && (stepCount < maxStepCount || maxStepCount == 0)) {
             objective.enableCompensation(isWellConditioned.get());
             // The step at which doubles fail depends on the chunking. The zero start is far from a minimum,
             // so that step could decide which one it reaches, unless the whole path is repeated.

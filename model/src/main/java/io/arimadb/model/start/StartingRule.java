@@ -25,6 +25,9 @@ public final class StartingRule {
     /** Far above the error of an exploring run. */
     private static final double MIN_NESTED_MARGIN = 1e-5;
 
+    /** Sums of squares are equal if their log-likelihoods differ by less. */
+    private static final double MIN_LIKELIHOOD_GAIN = 1e-6;
+
     private final FitOptions options;
     private final Map<Order, Memo<Run>> runs = new ConcurrentHashMap<>();
     private final Map<Order, Memo<Start>> starts = new ConcurrentHashMap<>();
@@ -39,7 +42,7 @@ public final class StartingRule {
         return starts.computeIfAbsent(order, _ -> new Memo<>()).get(() -> chooseStart(tiles, order));
     }
 
-    /** Returns the point at which the iteration on the tiles ends. */
+    /** Returns the point at which the iteration on the tiles ends, which is exact if it is a minimum. */
     public Start iterateOnTiles(ChunkedSeries tiles, Order order) {
         return minima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
             Start start = findStart(tiles, order);
@@ -53,7 +56,12 @@ public final class StartingRule {
                     FitListener.NONE);
             Map<Order, Integer> passCounts = new HashMap<>(start.passCounts());
             passCounts.put(order, result.passCount());
-            return new Start(result.point(), result.sumOfSquares().value(), start.lagCount(), true, passCounts);
+            double sumOfSquares = result.sumOfSquares().value();
+            boolean isTied = start.isTied() && !isMeasurablyLower(tiles, sumOfSquares, start.sumOfSquares());
+            // Newton's method cannot converge on a ridge. The nested order's minimum is the simplest point of it.
+            return isTied && !result.converged()
+                    ? new Start(start.point(), start.sumOfSquares(), start.lagCount(), true, true, passCounts)
+                    : new Start(result.point(), sumOfSquares, start.lagCount(), result.converged(), isTied, passCounts);
         });
     }
 
@@ -76,7 +84,8 @@ public final class StartingRule {
                 candidates.explore(point, minimum.lagCount());
             }
             if (lowestNested == null || minimum.sumOfSquares() < lowestNested.sumOfSquares()) {
-                lowestNested = new Start(point, minimum.sumOfSquares(), minimum.lagCount(), false, Map.of());
+                lowestNested = new Start(
+                        point, minimum.sumOfSquares(), minimum.lagCount(), false, minimum.isExact(), Map.of());
             }
         }
         Start start = levels.refine(
@@ -84,7 +93,16 @@ public final class StartingRule {
         if (lowestNested != null && !(start.sumOfSquares() <= lowestNested.sumOfSquares())) {
             start = levels.refine(lowestNested.point(), levels.raiseToFirstLevel(lowestNested.lagCount()));
         }
+        if (lowestNested != null
+                && lowestNested.isTied()
+                && !isMeasurablyLower(tiles, start.sumOfSquares(), lowestNested.sumOfSquares())) {
+            start = lowestNested;
+        }
         return start.withPassCounts(passCounts);
+    }
+
+    private static boolean isMeasurablyLower(ChunkedSeries tiles, double sumOfSquares, double reference) {
+        return tiles.getRowCount() * (reference - sumOfSquares) > 2 * MIN_LIKELIHOOD_GAIN * reference;
     }
 
     /**

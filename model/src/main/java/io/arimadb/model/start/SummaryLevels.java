@@ -119,7 +119,7 @@ public final class SummaryLevels {
                 }
             }
         }
-        return new Start(end.point(), end.sumOfSquares(), lagCount, isExact, Map.of());
+        return new Start(end.point(), end.sumOfSquares(), lagCount, isExact, false, Map.of());
     }
 
     private SummaryObjective getObjective(int lagCount) {
