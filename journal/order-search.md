@@ -115,3 +115,34 @@ Small statements in C, with three coordinators and three workers, in ms; 200 exe
 
 Queries take 2 to 5 ms more, which matches DuckDB's move to a child process: at 688a89f, before it, the two medians were 0.9 and
 18 ms. The log's additional `fdatasync` does not show in the INSERT's median, but the p95 is higher.
+
+Two untested explanations of the one-core losses: the spare query process starts a JVM during the first search, and the coordinator's
+warm-up, now 432 fits, begins once enough blocks exist, which may be near search 12. Pausing both warm-ups while a search runs is the
+next thing to try.
+
+## On the reference cluster
+
+3e9 feeder rows, in 5,030 tiles. [Performance](../docs/performance.md) has the last two runs in full.
+
+| Commit | Warm p50, s | Warm p95, s | After an append, s | Also measured on it |
+|---|---|---|---|---|
+| Before ae5acbb landed: precompiled shapes | 1.35 | 4.3 | 1.73 | The time split below |
+| d83bff2: a realistic warm-up, summary segments | 1.17 | 4.4 | 1.20 | Over-differenced orders |
+| d9bd66a: histories between workers, a bound on confirmed starts | 1.51 | 6.8 | 1.39 | Seasonal orders, analysts, the sequential fit |
+
+Part of the last run overlapped a survey on 104 further cores, probably on the same hosts, so it does not show a regression, nor
+exclude one. Its model digests equal those of d83bff2.
+
+| Phase of a warm search | Seconds | Floor |
+|---|---|---|
+| Starts, optimizer and two catalog commits | 0.11 to 0.2 | Not computed |
+| Pass 1: sums of the fast orders, end states of the others | 0.42 to 0.65 | Both passes: 0.16 with AVX-512 ([kernel](kernel.md#remaining-headroom)) |
+| Pass 2: sums of the others | 0.36 to 0.65 | |
+| Two compensated passes, in about one search in six | 1.5 to 3 | |
+
+A typical worker computed for 0.35 s of a search and was idle for the rest, so the slowest of the 100 sets the time, and it stays
+below the hedging threshold of 2.5 times the others. Not tried: a lower threshold, scans shared between searches, and a
+factored MA polynomial, whose gradient would be well conditioned in doubles.
+
+The over-differenced (3,1,2) took 17 compensated steps, at 2 to 2.7 s each, to lower the SSE by 1.5 in 3e9. Its fourth step, from
+a start that the summary had called exact, overshot by 27% of the SSE, and seven more shrank the trust region.

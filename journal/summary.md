@@ -28,7 +28,8 @@ lag and row, at least 64 cycles for 1,024 lags; they serve only chunks of up to 
 | Load-shaped, integrated noise, `(2..3,1,2)` | 2 | 0 |
 
 Escalating to 16,384 lags for near-unit roots was rejected on these figures, without building it: that summary costs more
-per row than the few passes that it would save, and its merge nodes have 128 KB.
+per row than the few passes that it would save, and its merge nodes have 128 KB. That guess was wrong for real load, whose roots
+are slower: the [levels](starting-rule.md) and the [modal form](modal-form.md) replaced it.
 
 Choosing the starts of `(0..3,1,0..2)` takes 24 to 88 ms in all once compiled, and 450 ms the first time. The double-seasonal
 order takes 0.4 to 1.2 s on a load-shaped series; it took 1.8 to 2.1 s with eight starts on all lags.
