@@ -126,7 +126,7 @@ next thing to try.
 
 | Commit | Warm p50, s | Warm p95, s | After an append, s | Also measured on it |
 |---|---|---|---|---|
-| Before ae5acbb landed: precompiled shapes | 1.35 | 4.3 | 1.73 | The time split below |
+| A working version of a7cbbe0: precompiled shapes | 1.35 | 4.3 | 1.73 | The time split below |
 | d83bff2: a realistic warm-up, summary segments | 1.17 | 4.4 | 1.20 | Over-differenced orders |
 | d9bd66a: histories between workers, a bound on confirmed starts | 1.51 | 6.8 | 1.39 | Seasonal orders, analysts, the sequential fit |
 
@@ -140,9 +140,9 @@ exclude one. Its model digests equal those of d83bff2.
 | Pass 2: sums of the others | 0.36 to 0.65 | |
 | Two compensated passes, in about one search in six | 1.5 to 3 | |
 
-A typical worker computed for 0.35 s of a search and was idle for the rest, so the slowest of the 100 sets the time, and it stays
+A typical worker computed for 0.35 s of a search and was idle for the rest, so the slowest of the 100 sets the time, and it probably stays
 below the hedging threshold of 2.5 times the others. Not tried: a lower threshold, scans shared between searches, and a
 factored MA polynomial, whose gradient would be well conditioned in doubles.
 
 The over-differenced (3,1,2) took 17 compensated steps, at 2 to 2.7 s each, to lower the SSE by 1.5 in 3e9. Its fourth step, from
-a start that the summary had called exact, overshot by 27% of the SSE, and seven more shrank the trust region.
+a start that the summary had called exact, overshot by 27% of the SSE, and six more shrank the trust region.

@@ -80,3 +80,11 @@ fit in a thousand; the sequential fit then checks the sum of squares, to 1e-8, i
 
 A related case came up once in 62,160 pairs: (5,1,5) converged on the tiles, and the chunked run from that point took 23 steps
 without changing a digit of the SSE, and failed. Such a run now returns the point of the tiles.
+
+## Still open: nested orders on trends
+
+Three surveys of 62,160 pairs each had no fit above a nested order in the first two, and ten on four series in the third, all with
+d = 0 on a trend or a random walk. The worst is `bench survey --cases 1 --kinds TREND --seed 703028 --min-rows 66446 --max-rows 66446
+--orders '(3,0,2);(3,0,3)'`, by 6.5e-5; it does not involve a tie. The probable cause is that the start's SSE comes from a summary that
+is inexact there, and is compared with the nested order's SSE on the rows. Comparing again after the iteration on the tiles should
+cure it, but the default layout's fit bypasses that iteration and would have to use it.
