@@ -123,3 +123,10 @@ The first runs on the code that fixed those ten faults found three more, which a
 - `full-disk`, in 5 of 6 runs: a coordinator whose Raft log had just failed answered `XX000` instead of `57P03`.
 - A run of all kinds (`--seed 1 --clients 3`, 1,426 models, 829 s): when a worker was killed, a job that listed one of its
   chunks twice failed a fit with "Multiple entries with same key".
+
+## Power loss on real machines
+
+`arimadb check --connect --seed 7 --rows 1000000 --duration 170` ran at fdf5965 on three coordinators and 99 workers. Power was cut, which
+drops unsynced writes, for one coordinator, all coordinators, all workers and one coordinator again. In between, a partition cut off the leader
+and three workers. There was no violation in 698 acknowledged writes, 113 scans and 434 compared models. The clients stopped 110 s after
+the end of the duration; what they waited for was not examined.

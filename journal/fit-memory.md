@@ -49,3 +49,9 @@ The benchmark's maxima miss the goal of 1 s, and their cause was not isolated. I
 table, its processes had 2 or 3 cores, and two benchmarks ran at once. `BASELINE`, run alone, had a maximum of 113 ms.
 From psql, with 4 cores, the slowest
 searches fell in the first seconds, during the layout.
+
+## Overload on idle machines
+
+`bench overload --workers 2` with 4 GB heaps on eight cores, one run of each scenario. The other user's slowest search took 4.7 s beside
+343 cursors, against a goal of 1 s; its median was 31 ms, and the cause was not found. It took 1.0 s beside short chunks, and at most
+0.53 s in the other scenarios. The seasonal searches were stopped, unfinished, after about three minutes; on 32 loaded cores they took 3 to 4.
