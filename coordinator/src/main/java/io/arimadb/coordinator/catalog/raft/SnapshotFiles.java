@@ -16,7 +16,7 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Catalog snapshots as Ratis stores them: a file named by its last entry, beside its MD5 digest. */
 final class SnapshotFiles {
-    static final MessageFile<StoredCatalog> FORMAT = new MessageFile<>(0x41524353, 2, StoredCatalog.parser());
+    static final MessageFile<StoredCatalog> FORMAT = new MessageFile<>(0x41524353, 3, StoredCatalog.parser());
 
     private SnapshotFiles() {}
 

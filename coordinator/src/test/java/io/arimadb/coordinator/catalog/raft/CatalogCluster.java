@@ -57,6 +57,10 @@ final class CatalogCluster implements AutoCloseable {
         return catalogs[id];
     }
 
+    NodeAddress getAddress(int id) {
+        return new NodeAddress(HOST, ports[id]);
+    }
+
     Path getDataDirectory(int id) {
         return directory.resolve("coordinator-" + id);
     }
