@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import org.apache.ratis.server.RaftServer;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.RpcCalls;
@@ -22,6 +23,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     private final RaftNode node;
     private final DiskHistoryStore history;
     private final Admission admission;
+    private final MessageSerializer serializer = new MessageSerializer();
 
     RaftEndpoint(RaftNode node, DiskHistoryStore history, Admission admission) {
         this.node = node;
@@ -33,10 +35,13 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void requestVote(RatisMessage message, StreamObserver<RatisMessage> observer) {
         respondFromRatis(message, observer, content -> {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
-            admission.checkCandidate(request);
-            RequestVoteReplyProto reply = node.getDivision().getRaftServer().requestVote(request);
-            node.syncVote(request);
-            return reply;
+            // A pre-vote changes nothing, so it need not wait for the disk.
+            return handleMessage(!request.getPreVote(), server -> {
+                admission.checkCandidate(request);
+                RequestVoteReplyProto reply = server.requestVote(request);
+                node.syncVote(request);
+                return reply;
+            });
         });
     }
 
@@ -44,8 +49,13 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void appendEntries(RatisMessage message, StreamObserver<RatisMessage> observer) {
         respondFromRatis(message, observer, content -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
-            admission.checkLeader(request.getLeaderTerm());
-            return node.getDivision().getRaftServer().appendEntries(request);
+            // A keepalive must overtake the slow append for which it is sent.
+            boolean isKeepalive = request.equals(RaftTransport.toKeepalive(request))
+                    && request.getLeaderTerm() == node.getDivision().getInfo().getCurrentTerm();
+            return handleMessage(!isKeepalive, server -> {
+                admission.checkLeader(request.getLeaderTerm());
+                return server.appendEntries(request);
+            });
         });
     }
 
@@ -53,12 +63,14 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void installSnapshot(RatisMessage message, StreamObserver<RatisMessage> observer) {
         respondFromRatis(message, observer, content -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
-            admission.checkLeader(request.getLeaderTerm());
-            MessageLite reply = node.getDivision().getRaftServer().installSnapshot(request);
+            return handleMessage(true, server -> {
+admission.checkLeader(request.getLeaderTerm());
+MessageLite reply = server.installSnapshot(request);
             if (request.getSnapshotChunk().getDone()) {
                 node.syncSnapshot();
             }
             return reply;
+});
         });
     }
 
@@ -73,6 +85,12 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             node.mergeStatus(sender);
             return node.getStatus();
         });
+    }
+
+    private MessageLite handleMessage(
+            boolean changesState, CheckedFunction<RaftServer, MessageLite, IOException> handler) throws IOException {
+        RaftServer server = node.getDivision().getRaftServer();
+        return changesState ? serializer.handleExclusively(server, handler) : handler.apply(server);
     }
 
     private void respondFromRatis(

@@ -20,6 +20,7 @@ final class RaftSettings {
             SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
     static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(600);
     static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 

@@ -48,8 +48,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  * and lets {@link Admission} hold back votes. {@link RaftEndpoint} receives them.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-
     private final CoordinatorConfig config;
     private final PeerClient peers;
     private final DiskHistoryStore history;
@@ -80,6 +78,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         Parameters parameters = new Parameters();
         parameters.put(getRpcType().name(), this, RaftTransport.class);
         return parameters;
+    }
+
+    /** Returns a request that only resets the follower's election timer. */
+    static AppendEntriesRequestProto toKeepalive(AppendEntriesRequestProto request) {
+        return request.toBuilder().clearEntries().clearPreviousLog().setLeaderCommit(-1).build();
     }
 
     /** Tells idle followers of a new commit index now, instead of with the next heartbeat. */
@@ -187,11 +190,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     /** Ratis sends one request at a time, so a slow fsync on the followers would otherwise look like a lost majority. */
     private void sendKeepalive(AppendEntriesRequestProto pending, FollowerLink link) {
-        ListenableFuture<RatisMessage> reply = sendEntries(pending.toBuilder()
-                .clearEntries()
-                .clearPreviousLog()
-                .setLeaderCommit(-1)
-                .build());
+        ListenableFuture<RatisMessage> reply = sendEntries(toKeepalive(pending));
         reply.addListener(
                 () -> {
                     if (reply.state() == Future.State.SUCCESS) {
@@ -202,7 +201,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header) {
-        return peers.createStub(getRecipientId(header), REQUEST_TIMEOUT);
+        return peers.createStub(getRecipientId(header), RaftSettings.REQUEST_TIMEOUT);
     }
 
     private RatisMessage wrapRequest(MessageLite request) {
