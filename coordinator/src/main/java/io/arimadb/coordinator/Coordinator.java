@@ -47,7 +47,9 @@ public final class Coordinator implements AutoCloseable {
             List<BindableService> services = new ArrayList<>();
             WorkerDirectory workerDirectory = new WorkerDirectory(channels);
             membership = new HeartbeatMembership(catalog);
-            services.add(new MembershipService(catalog, membership, workerDirectory));
+            closeActions.push(membership::close);
+            MembershipService membershipService = new MembershipService(catalog, membership, workerDirectory);
+            services.add(membershipService);
             BlockClient blockClient = new BlockClient(workerDirectory, membership);
             BlockPlacement placement = new BlockPlacement(catalog, membership, workerDirectory.getScheduler());
             tables = new ReplicatedTables(catalog, blockClient, placement, memoryBudget);
@@ -64,7 +66,13 @@ public final class Coordinator implements AutoCloseable {
             services.add(fits.getRpcService());
             closeActions.push(EstimatorWarmUp.schedule(catalog)::close);
 
-            closeActions.push(RpcServer.start(config.bindHost(), config.rpcPort(), config.tls(), services)::close);
+            closeActions.push(
+                    RpcServer.start(
+                            config.bindHost(),
+                            config.rpcPort(),
+                            config.tls(),
+                            services,
+                            membershipService.getMethodExecutors())::close);
         } catch (RuntimeException e) {
             close();
             throw e;

@@ -5,15 +5,20 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.grpc.BindableService;
 import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gRPC server whose handlers run on virtual threads. With TLS, every peer must present a node certificate. */
@@ -37,14 +42,46 @@ public final class RpcServer implements AutoCloseable {
             @Nullable TlsFiles tls,
             List<? extends BindableService> services,
             Executor executor) {
+        return startServer(bindHost, port, tls, services, builder -> builder.executor(executor));
+    }
+
+    /** Runs the methods in {@code executorsByMethod}, by full name, without any virtual thread. */
+    public static RpcServer start(
+            String bindHost,
+            int port,
+            @Nullable TlsFiles tls,
+            List<? extends BindableService> services,
+            Map<String, Executor> executorsByMethod) {
+        ServerCallExecutorSupplier executors = new ServerCallExecutorSupplier() {
+            @Override
+            public <Q, R> Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
+                return executorsByMethod.getOrDefault(
+                        call.getMethodDescriptor().getFullMethodName(), Transport.VIRTUAL_THREADS);
+            }
+        };
+        // The direct executor runs only the lookup of the method.
+        return startServer(
+                bindHost,
+                port,
+                tls,
+                services,
+                builder -> builder.directExecutor().callExecutor(executors));
+    }
+
+    private static RpcServer startServer(
+            String bindHost,
+            int port,
+            @Nullable TlsFiles tls,
+            List<? extends BindableService> services,
+            Consumer<NettyServerBuilder> executorConfigurer) {
         try {
             NettyServerBuilder builder = NettyServerBuilder.forAddress(
                             new InetSocketAddress(bindHost, port), createCredentials(tls))
-                    .executor(executor)
                     .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                     .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)
                     .permitKeepAliveTime(1, TimeUnit.SECONDS)
                     .permitKeepAliveWithoutCalls(true);
+            executorConfigurer.accept(builder);
             services.forEach(builder::addService);
             return new RpcServer(builder.build().start());
         } catch (IOException e) {

@@ -9,22 +9,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Derives liveness from heartbeat streams. A worker is live while its stream is open and not silent for the timeout. A
- * killed process closes its stream at once, so the timeout can be long enough for a busy worker.
+ * killed process closes its stream at once, so the timeout can be long enough for a busy worker. Silence is
+ * measured on a {@link ReceiverClock}, which excludes this coordinator's own pauses.
  */
-public final class HeartbeatMembership implements Membership {
+public final class HeartbeatMembership implements Membership, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatMembership.class);
     private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(6);
 
     private final Catalog catalog;
+    private final ReceiverClock clock;
     private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
 
     public HeartbeatMembership(Catalog catalog) {
+        this(catalog, new ReceiverClock(System::nanoTime));
+    }
+
+    HeartbeatMembership(Catalog catalog, ReceiverClock clock) {
         this.catalog = catalog;
+        this.clock = clock;
     }
 
     @Override
@@ -43,19 +51,35 @@ public final class HeartbeatMembership implements Membership {
                 .map(this::toStatus);
     }
 
+    @Override
+    public void close() {
+        clock.close();
+    }
+
+    /** Returns the executor on which heartbeats must be handled. */
+    Executor getExecutor() {
+        return clock.getExecutor();
+    }
+
     void recordHeartbeat(long streamId, Heartbeat heartbeat) {
         reports.put(
                 heartbeat.getWorkerId(),
-                new Report(streamId, heartbeat, System.nanoTime() + HEARTBEAT_TIMEOUT.toNanos()));
+                new Report(streamId, heartbeat, clock.getElapsedNanos() + HEARTBEAT_TIMEOUT.toNanos()));
     }
 
-    /** Has no effect if the worker has already opened another stream. */
+    /**
+     * Has no effect if the worker has already opened another stream. After a long pause of this coordinator, live workers
+     * have closed their streams too, so only the timeout applies.
+     */
     void recordDisconnection(long streamId, int workerId) {
         LOGGER.info("Worker {} disconnected", workerId);
+        if (clock.hasResumedWithin(HEARTBEAT_TIMEOUT)) {
+            return;
+        }
         reports.computeIfPresent(
                 workerId,
                 (_, report) -> report.streamId == streamId
-                        ? new Report(streamId, report.heartbeat, System.nanoTime())
+                        ? new Report(streamId, report.heartbeat, clock.getElapsedNanos())
                         : report);
     }
 
@@ -65,7 +89,7 @@ public final class HeartbeatMembership implements Membership {
         return new WorkerStatus(
                 worker.id(),
                 worker.address(),
-                report != null && System.nanoTime() - report.expiryNanos < 0,
+                report != null && clock.getElapsedNanos() < report.expiryNanos,
                 worker.state() == WorkerState.DRAINING,
                 heartbeat.getBootId(),
                 heartbeat.getCoreCount(),

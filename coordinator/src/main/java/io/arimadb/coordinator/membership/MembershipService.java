@@ -16,7 +16,9 @@ import io.arimadb.rpc.proto.JoinClusterResponse;
 import io.arimadb.rpc.proto.MembershipServiceGrpc;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,11 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         this.membership = membership;
         this.directory = directory;
         catalog.addChangeListener(this::updateDirectory);
+    }
+
+    /** Returns the executors by full method name. Heartbeats must not queue behind busy virtual threads. */
+    public Map<String, Executor> getMethodExecutors() {
+        return Map.of(MembershipServiceGrpc.getSendHeartbeatsMethod().getFullMethodName(), membership.getExecutor());
     }
 
     @Override

@@ -71,6 +71,7 @@ class MembershipTest {
     void stopNodes() {
         directoriesByWorker.keySet().forEach(WorkerMembership::close);
         server.close();
+        membership.close();
         blockServer.close();
         channels.close();
     }
@@ -146,7 +147,8 @@ class MembershipTest {
         joinWorker("disk", 1);
         servingDiskId = getDiskId(1);
 
-        try (RpcServer restarted = startCoordinator(new HeartbeatMembership(catalog))) {
+        try (var heartbeats = new HeartbeatMembership(catalog);
+                RpcServer restarted = startCoordinator(heartbeats)) {
             assertThatThrownBy(() -> sendJoin(new NodeAddress(HOST, restarted.getPort()), "", servingDiskId))
                     .hasMessageContaining("is a copy of that of worker 1");
         }
@@ -242,7 +244,8 @@ class MembershipTest {
                 SystemClock.INSTANCE,
                 new Random(1),
                 Thread::startVirtualThread);
-        return RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, heartbeats, workers)));
+        MembershipService service = new MembershipService(catalog, heartbeats, workers);
+        return RpcServer.start(HOST, 0, null, List.of(service), service.getMethodExecutors());
     }
 
     private Path createSegmentWithBlock(String diskName) throws IOException {

@@ -139,6 +139,7 @@ public final class InProcessCluster implements AutoCloseable {
         tables.close();
         runningWorkers.values().forEach(Worker::close);
         server.close();
+        membership.close();
         channels.close();
         for (PausableLink link : links) {
             link.close();

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import org.apache.ratis.server.RaftServer;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.RpcCalls;
@@ -15,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedFunction;
 
@@ -64,13 +64,13 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
         respondFromRatis(message, observer, content -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
             return handleMessage(true, server -> {
-admission.checkLeader(request.getLeaderTerm());
-MessageLite reply = server.installSnapshot(request);
-            if (request.getSnapshotChunk().getDone()) {
-                node.syncSnapshot();
-            }
-            return reply;
-});
+                admission.checkLeader(request.getLeaderTerm());
+                MessageLite reply = server.installSnapshot(request);
+                if (request.getSnapshotChunk().getDone()) {
+                    node.syncSnapshot();
+                }
+                return reply;
+            });
         });
     }
 

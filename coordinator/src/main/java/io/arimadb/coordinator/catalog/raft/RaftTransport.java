@@ -13,7 +13,6 @@ import io.arimadb.rpc.proto.RatisMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,7 +81,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     /** Returns a request that only resets the follower's election timer. */
     static AppendEntriesRequestProto toKeepalive(AppendEntriesRequestProto request) {
-        return request.toBuilder().clearEntries().clearPreviousLog().setLeaderCommit(-1).build();
+        return request.toBuilder()
+                .clearEntries()
+                .clearPreviousLog()
+                .setLeaderCommit(-1)
+                .build();
     }
 
     /** Tells idle followers of a new commit index now, instead of with the next heartbeat. */

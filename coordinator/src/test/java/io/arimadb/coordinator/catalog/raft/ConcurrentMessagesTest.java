@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import org.apache.ratis.protocol.ClientId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
@@ -18,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -102,7 +102,8 @@ class ConcurrentMessagesTest extends RaftCatalogTestBase {
                 .addEntries(LogEntryProto.newBuilder()
                         .setTerm(term)
                         .setIndex(previous.getIndex() + 1)
-                        .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setClientId(ClientId.randomId().toByteString())))
+                        .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                                .setClientId(ClientId.randomId().toByteString())))
                 .build()));
     }
 
