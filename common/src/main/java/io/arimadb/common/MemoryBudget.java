@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 
 /**
  * The heap that users' work may hold in one process. Work reserves bytes before it allocates them, and is split, queued
@@ -56,6 +57,11 @@ public final class MemoryBudget {
 
     public int getWaitingCount() {
         return waiters.size();
+    }
+
+    /** Returns whether idle work should return its memory promptly, because other work may be short of it. */
+    public boolean isUnderPressure() {
+        return reservedBytes.get() > capacityBytes / 4 || !waiters.isEmpty();
     }
 
     /** Returns the most that one user can hold, which is when no other holds anything. Larger work must be split. */
@@ -122,23 +128,45 @@ public final class MemoryBudget {
             }
         }
 
-        /**
-         * Takes bytes that the work can do without, such as a larger buffer, and returns false instead of waiting. It
-         * fills only half of the share, which leaves the other half to {@link #resize}.
-         */
+        /** As {@link #resize}, but returns false instead of waiting, so that the caller can first release what it holds. */
+        public boolean tryResizeInShare(long byteCount) {
+            return tryResizeWithin(byteCount, () -> getShareBytes(user));
+        }
+
+        /** Returns false instead of waiting. It fills only half of the share, which leaves the rest to {@link #resize}. */
         public boolean tryResize(long byteCount) {
-            lock.lock();
-            try {
-                return resizeWithin(byteCount, getShareBytes(user) / 2);
-            } finally {
-                lock.unlock();
+            return tryResizeWithin(byteCount, () -> getShareBytes(user) / 2);
+        }
+
+        /**
+         * As {@link #tryResize}, for bytes that only add speed, such as a larger buffer. They never take the last third of
+         * the budget, however many users ask for them.
+         */
+        public boolean tryResizeOptional(long byteCount) {
+            return tryResizeWithin(
+                    byteCount,
+                    () -> Math.min(
+                            getShareBytes(user) / 2, capacityBytes / 3 * 2 - reservedBytes.get() + getUserBytes(user)));
+        }
+
+        /** Releases what exceeds {@code maxByteCount}. */
+        public void shrinkTo(long maxByteCount) {
+            if (heldBytes > maxByteCount) {
+                resize(maxByteCount, Duration.ZERO);
             }
         }
 
         @Override
         public void close() {
-            if (heldBytes > 0) {
-                resize(0, Duration.ZERO);
+            shrinkTo(0);
+        }
+
+        private boolean tryResizeWithin(long byteCount, LongSupplier maxUserBytes) {
+            lock.lock();
+            try {
+                return resizeWithin(byteCount, maxUserBytes.getAsLong());
+            } finally {
+                lock.unlock();
             }
         }
 

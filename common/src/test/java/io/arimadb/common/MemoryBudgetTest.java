@@ -38,6 +38,18 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void optionalBytesOfManyUsersLeaveAThirdOfTheBudget() {
+        for (int userIndex = 0; userIndex < 20; userIndex++) {
+            Reservation buffer = budget.openReservation("user" + userIndex, "a buffer");
+            while (buffer.tryResizeOptional(buffer.getByteCount() + MIB)) {}
+        }
+        assertThat(budget.getReservedBytes()).isEqualTo(60 * MIB);
+        Reservation required = budget.openReservation("ann", "a scan");
+        assertThat(required.tryResizeInShare(20 * MIB + 1)).isFalse();
+        assertThat(required.tryResizeInShare(20 * MIB)).isTrue();
+    }
+
+    @Test
     void waitEndsWithARelease() {
         Reservation first = budget.reserveBytes("ann", "a scan", 60 * MIB, Duration.ZERO);
         var second = CompletableFuture.supplyAsync(

@@ -12,16 +12,23 @@ import org.jspecify.annotations.Nullable;
  * The blocks that a scan has not reached. A narrow range of a shuffled table has a few rows in every block, so first
  * pages are prefetched. The prefetch window grows with each block taken, which keeps a small LIMIT cheap.
  */
-final class BlockQueue implements AutoCloseable {
+final class BlockQueue {
     static final int MAX_PREFETCH_COUNT = 64;
 
     private final Iterator<BlockEntry> unstarted;
     private final Function<BlockEntry, BlockScan> scanFactory;
     private final Deque<BlockScan> started = new ArrayDeque<>();
+    private int firstPageBytes;
 
     BlockQueue(List<BlockEntry> blocks, Function<BlockEntry, BlockScan> scanFactory) {
         this.unstarted = blocks.iterator();
         this.scanFactory = scanFactory;
+    }
+
+    /** Starts prefetching, which must precede {@link #peek} in a new or suspended queue. */
+    void resume(int pageBytes) {
+        firstPageBytes = pageBytes;
+        started.forEach(scan -> scan.prefetchPage(firstPageBytes));
         startScans(1);
     }
 
@@ -30,21 +37,21 @@ final class BlockQueue implements AutoCloseable {
         return started.peek();
     }
 
-    /** Removes the first scan, which the caller must read to its end or close. */
+    /** Removes the first scan, which the caller must read to its end or suspend. */
     BlockScan remove() {
         BlockScan first = started.remove();
         startScans(Math.min(started.size() + 2, MAX_PREFETCH_COUNT));
         return first;
     }
 
-    @Override
-    public void close() {
-        started.forEach(BlockScan::close);
+    void suspend() {
+        started.forEach(scan -> scan.suspend(0));
     }
 
     private void startScans(int scanCount) {
         while (started.size() < scanCount && unstarted.hasNext()) {
             started.add(scanFactory.apply(unstarted.next()));
+            started.getLast().prefetchPage(firstPageBytes);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.rpc.block.BlockMessages;
@@ -11,18 +13,18 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the selected rows of one block in pages, fetching each page while the previous one is consumed. */
-final class BlockScan implements AutoCloseable {
+final class BlockScan {
     private final TableReader reader;
     private final BlockEntry block;
     private final ScanBlockRequest.Builder request;
     private final long limit;
     private final long rowByteCount;
     private @Nullable FutureTask<Page> nextPage;
+    private boolean isExhausted;
 
     private record Page(RowBatch rows, boolean isLast) {}
 
-    /** Starts fetching a first page of about {@code pageByteCount}. */
-    BlockScan(TableReader reader, BlockEntry block, ScanRequest scan, int pageByteCount) {
+    BlockScan(TableReader reader, BlockEntry block, ScanRequest scan) {
         this.reader = reader;
         this.block = block;
         request = ScanBlockRequest.newBuilder()
@@ -32,7 +34,6 @@ final class BlockScan implements AutoCloseable {
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);
         limit = scan.limit();
         rowByteCount = estimateRowBytes(block, scan);
-        startFetch(pageByteCount);
     }
 
     static long estimateRowBytes(BlockEntry block, ScanRequest scan) {
@@ -43,29 +44,38 @@ final class BlockScan implements AutoCloseable {
         return block;
     }
 
-    /** Returns the next non-empty page, or null at the end, and starts fetching about {@code nextPageByteCount}. */
+    /**
+     * Returns the page of the last {@link #prefetchPage}, or null at the end, and prefetches about
+     * {@code nextPageByteCount}.
+     */
     @Nullable
     RowBatch readPage(int nextPageByteCount) {
-        if (nextPage == null) {
+        if (isExhausted) {
             return null;
         }
-        Page page = Blocking.await(nextPage);
+        Page page = Blocking.await(requireNonNull(nextPage));
         nextPage = null;
         request.setOffset(request.getOffset() + page.rows.getRowCount());
-        if (!page.isLast && request.getOffset() < limit) {
-            startFetch(nextPageByteCount);
-        }
+        isExhausted = page.isLast || request.getOffset() >= limit;
+        prefetchPage(nextPageByteCount);
         return page.rows.getRowCount() == 0 ? null : page.rows;
     }
 
-    @Override
-    public void close() {
+    /** Drops the prefetched page. The next page starts with the last {@code unreadRowCount} rows that were returned. */
+    void suspend(int unreadRowCount) {
         if (nextPage != null) {
             nextPage.cancel(true);
+            nextPage = null;
         }
+        request.setOffset(request.getOffset() - unreadRowCount);
+        isExhausted &= unreadRowCount == 0;
     }
 
-    private void startFetch(int pageByteCount) {
+    /** Starts fetching a page of about {@code pageByteCount}, unless there is one already or no row remains. */
+    void prefetchPage(int pageByteCount) {
+        if (isExhausted || nextPage != null) {
+            return;
+        }
         long rowCount = Math.min(pageByteCount / rowByteCount, limit - request.getOffset());
         ScanBlockRequest pageRequest =
                 request.setLimit((int) Math.max(1, rowCount)).build();

@@ -2,10 +2,12 @@ package io.arimadb.coordinator.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -22,6 +24,7 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -29,6 +32,7 @@ import io.arimadb.storage.block.BlockEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +51,9 @@ final class BlockTransaction implements Transaction {
     /** Later savepoints write their buffers as blocks, which bounds the memory of the copies. */
     private static final int MAX_COPYING_SAVEPOINT_COUNT = 64;
 
+    /** An idle transaction keeps this much, so that a slow series of small statements does not cause a block for each. */
+    private static final int MAX_IDLE_BUFFER_BYTES = 64 << 10;
+
     private record Savepoint(int statementCount, List<BufferCopy> buffers) {}
 
     private record BufferCopy(TableSnapshot table, RowBatch rows) {}
@@ -63,6 +70,7 @@ final class BlockTransaction implements Transaction {
     private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
 
     private final List<Savepoint> savepoints = new ArrayList<>();
+    private final IdleMemoryReclaimer.Timer idleTimer;
 
     private @Nullable HeldSnapshot snapshot;
     private @Nullable Long transactionId;
@@ -77,6 +85,7 @@ final class BlockTransaction implements Transaction {
         this.placement = placement;
         this.tables = tables;
         this.user = user;
+        idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
     }
 
     @Override
@@ -108,7 +117,13 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void append(String tableName, RowBatch rows) {
-        getPendingRows(tableName, Privilege.INSERT).append(rows);
+        idleTimer.stop();
+        PendingRows pending = getPendingRows(tableName, Privilege.INSERT);
+        try {
+            pending.append(rows);
+        } finally {
+            idleTimer.start();
+        }
     }
 
     /** Buffered rows are deleted in memory and follow the tombstone, so a series of corrections shares one block. */
@@ -217,6 +232,7 @@ final class BlockTransaction implements Transaction {
         pendingByTable.clear();
         statements.subList(savepoint.statementCount(), statements.size()).clear();
         savepoint.buffers().forEach(copy -> openPendingRows(copy.table()).append(copy.rows()));
+        idleTimer.start();
     }
 
     @Override
@@ -262,15 +278,42 @@ final class BlockTransaction implements Transaction {
         markClosed();
     }
 
+    private synchronized void writeIdleBuffers() {
+        if (!isClosed) {
+            writeLargestBuffers(MAX_IDLE_BUFFER_BYTES);
+        }
+    }
+
+    /** Starts writing buffers as blocks until the others total at most {@code maxRetainedBytes}. */
+    private void writeLargestBuffers(long maxRetainedBytes) {
+        long retainedBytes = 0;
+        for (PendingRows pending : ImmutableList.sortedCopyOf(
+                Comparator.comparingLong(rows -> rows.buffer.getByteSize()), pendingByTable.values())) {
+            retainedBytes += pending.buffer.getByteSize();
+            if (retainedBytes > maxRetainedBytes) {
+                pending.startWrite();
+            }
+        }
+    }
+
     private void markClosed() {
         isClosed = true;
+        idleTimer.stop();
         if (snapshot != null) {
             snapshot.pins().close();
         }
     }
 
     private SnapshotView createView(CatalogState state) {
-        return new SnapshotView(catalog, state, client, () -> tables.getBudget().openReservation(user, "a table scan"));
+        return new SnapshotView(
+                catalog,
+                state,
+                client,
+                (reader, request) -> new BudgetedScan(
+                        reader,
+                        request,
+                        tables.getBudget().openReservation(user, "a table scan"),
+                        tables.getReclaimer()));
     }
 
     private CatalogState previewStatements() {
@@ -338,21 +381,29 @@ final class BlockTransaction implements Transaction {
         /** Rows are appended in slices, so that a block of wide rows ends near its target size. */
         private static final int SLICE_BYTES = 1 << 20;
 
-        /** A buffer of this size waits for memory. A larger one is written as a block instead. */
+        /** While memory is short, a transaction's buffers are written as blocks when they total more than this. */
         private static final long MIN_BUFFER_BYTES = 2 * SLICE_BYTES;
+        /** A string's two objects, apart from its characters. */
+        private static final long TEXT_OVERHEAD_BYTES = 40;
 
         private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
         final TableSnapshot table;
         final RowBatch.Builder buffer;
+        final long rowOverheadBytes;
         final Set<Privilege> checkedPrivileges = EnumSet.noneOf(Privilege.class);
         final List<Future<WrittenBlock>> writes = new ArrayList<>();
 
         MemoryBudget.Reservation reservation = openReservation();
+        Future<?> lastAdmission = Futures.immediateVoidFuture();
 
         PendingRows(TableSnapshot table) {
             this.table = table;
             this.buffer = RowBatch.builder(table.schema().getColumnTypes());
+            rowOverheadBytes = TEXT_OVERHEAD_BYTES
+                    * table.schema().getColumnTypes().stream()
+                            .filter(ColumnType::isStoredAsText)
+                            .count();
         }
 
         void append(RowBatch rows) {
@@ -361,7 +412,7 @@ final class BlockTransaction implements Transaction {
                 int count = (int) Math.min(
                         sliceRowCount,
                         Math.min(rows.getRowCount() - offset, BlockEncoder.MAX_ROW_COUNT - buffer.getRowCount()));
-                reserveBuffer(rows.getByteSize() * count / rows.getRowCount());
+                reserveBuffer(count, rows.getByteSize() * count / rows.getRowCount());
                 buffer.appendRows(rows, offset, count);
                 offset += count;
                 if (buffer.getRowCount() == BlockEncoder.MAX_ROW_COUNT
@@ -410,22 +461,43 @@ final class BlockTransaction implements Transaction {
             return tables.getBudget().openReservation(user, "a write buffer");
         }
 
-        /** Reserves twice the size of the rows, because a column's array doubles when it grows. */
-        private void reserveBuffer(long addedBytes) {
-            long byteCount = 2 * (buffer.getByteSize() + addedBytes);
-            if (byteCount <= reservation.getByteCount() || reservation.tryResize(byteCount)) {
+        /** Waits only after all of the transaction's buffers are being written, so that transactions cannot deadlock. */
+        private void reserveBuffer(int addedRowCount, long addedBytes) {
+            long byteCount = estimateHeapBytes(addedRowCount, addedBytes);
+            if (byteCount <= reservation.getByteCount() || reservation.tryResizeOptional(byteCount)) {
                 return;
             }
-            if (buffer.getByteSize() >= MIN_BUFFER_BYTES) {
-                cutBlock();
+            checkWrites();
+            writeLargestBuffers(MIN_BUFFER_BYTES);
+            Blocking.await(lastAdmission);
+            if (!reservation.tryResizeInShare(estimateHeapBytes(addedRowCount, addedBytes))) {
+                writeLargestBuffers(0);
+                reservation.close();
+                reservation.resize(estimateHeapBytes(addedRowCount, addedBytes), MEMORY_TIMEOUT);
             }
-            reservation.resize(2 * (buffer.getByteSize() + addedBytes), MEMORY_TIMEOUT);
         }
 
-        private void cutBlock() {
+        /** Counts twice the size of the rows, because a column's array doubles when it grows. */
+        private long estimateHeapBytes(int addedRowCount, long addedBytes) {
+            return 2 * (buffer.getByteSize() + addedBytes) + rowOverheadBytes * (buffer.getRowCount() + addedRowCount);
+        }
+
+        private void checkWrites() {
             writes.stream().filter(Future::isDone).forEach(Blocking::await);
+        }
+
+        /** Blocks while too many bytes are in flight. */
+        private void cutBlock() {
+            checkWrites();
+            startWrite();
+            Blocking.await(lastAdmission);
+        }
+
+        void startWrite() {
             if (buffer.getRowCount() > 0) {
-                writes.add(tables.startWrite(createBlockId(), buffer.build(), table, reservation));
+                var write = tables.startWrite(createBlockId(), buffer.build(), table, reservation);
+                writes.add(write.result());
+                lastAdmission = write.admission();
                 reservation = openReservation();
             } else {
                 reservation.close();

@@ -6,8 +6,10 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Merges the sorted blocks by time. A block joins the merge only when the merge reaches its first key, and the blocks
  * in the merge share one memory budget. A rank is a key, complemented in a descending scan, so ranks always ascend.
  */
-final class OrderedScan implements RowCursor {
+final class OrderedScan implements PagedScan {
     /** For the current pages of all blocks, and as much again for their prefetched pages. */
     private static final int MAX_MEMORY_BYTES = 96 << 20;
 
@@ -33,12 +35,13 @@ final class OrderedScan implements RowCursor {
     private final RowBatch.Builder output;
     private final BlockQueue unreachedBlocks;
     private final PriorityQueue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(head -> head.rank));
-    private final ScanMemory memory;
-    private final int bufferBytes;
+    /** The blocks that were in the merge when the scan was suspended, and have not rejoined it. */
+    private final Deque<BlockScan> suspendedBlocks = new ArrayDeque<>();
+
+    private int bufferBytes;
     private long remainingLimit;
 
-    OrderedScan(TableReader reader, ScanRequest request, ScanMemory memory) {
-        this.memory = memory;
+    OrderedScan(TableReader reader, ScanRequest request) {
         range = request.range();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
         keyColumnIndex = request.columnIndexes().size();
@@ -48,14 +51,28 @@ final class OrderedScan implements RowCursor {
         columnIndexes.add(schema.timeColumnIndex());
         output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
         var pageRequest = new ScanRequest(request.tableName(), columnIndexes, range, request.order(), request.limit());
-        bufferBytes = MAX_MEMORY_BYTES / 2 / memory.reserveBuffers(MAX_MEMORY_BYTES);
         unreachedBlocks = new BlockQueue(
                 ImmutableList.sortedCopyOf(Comparator.comparingLong(this::getFirstRank), reader.listBlocks()),
-                block -> new BlockScan(reader, block, pageRequest, FIRST_PAGE_BYTES));
+                block -> new BlockScan(reader, block, pageRequest));
+    }
+
+    @Override
+    public long getMaxMemoryBytes() {
+        return MAX_MEMORY_BYTES;
+    }
+
+    @Override
+    public void resume(int pageDivisor) {
+        bufferBytes = MAX_MEMORY_BYTES / 2 / pageDivisor;
+        suspendedBlocks.forEach(scan -> scan.prefetchPage(FIRST_PAGE_BYTES));
+        unreachedBlocks.resume(FIRST_PAGE_BYTES);
     }
 
     @Override
     public @Nullable RowBatch readBatch() {
+        while (!suspendedBlocks.isEmpty()) {
+            addNextPage(suspendedBlocks.remove(), FIRST_PAGE_BYTES);
+        }
         while (remainingLimit > 0 && output.getByteSize() < BATCH_BYTES && addReachedBlocks()) {
             copyRun(heads.remove());
         }
@@ -70,10 +87,14 @@ final class OrderedScan implements RowCursor {
     }
 
     @Override
-    public void close() {
-        heads.forEach(head -> head.scan.close());
-        unreachedBlocks.close();
-        memory.close();
+    public void suspend() {
+        suspendedBlocks.forEach(scan -> scan.suspend(0));
+        for (Head head : heads) {
+            head.scan.suspend(head.page.getRowCount() - head.rowIndex);
+            suspendedBlocks.add(head.scan);
+        }
+        heads.clear();
+        unreachedBlocks.suspend();
     }
 
     /** Adds every block that could hold the next row, and returns whether there is a next row. */

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.table;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -13,6 +14,7 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -28,6 +30,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private final BlockClient client;
     private final BlockPlacement placement;
     private final MemoryBudget budget;
+    private final IdleMemoryReclaimer reclaimer;
     private final BlockRegistrar registrar;
     private final FairExecutor encoder =
             new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
@@ -37,11 +40,15 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
             Math.clamp(encoder.getThreadCount(), 3, 64) * MAX_WRITE_BYTES_PER_CORE);
     private final Semaphore writeBudget = new Semaphore(writeBudgetBytes, true);
 
+    /** A background write. {@code admission} completes once it no longer waits for the other writes in flight. */
+    record BlockWrite(Future<?> admission, Future<WrittenBlock> result) {}
+
     public ReplicatedTables(Catalog catalog, BlockClient client, BlockPlacement placement, MemoryBudget budget) {
         this.budget = budget;
         this.catalog = catalog;
         this.client = client;
         this.placement = placement;
+        reclaimer = new IdleMemoryReclaimer(budget);
         registrar = new BlockRegistrar(catalog);
     }
 
@@ -52,6 +59,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     @Override
     public void close() {
+        reclaimer.close();
         registrar.close();
         encoder.close();
     }
@@ -60,33 +68,45 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         return budget;
     }
 
+    IdleMemoryReclaimer getReclaimer() {
+        return reclaimer;
+    }
+
     BlockRegistrar getRegistrar() {
         return registrar;
     }
 
-    /** Sorts, encodes and replicates {@code rows} in the background. Blocks while too many bytes are in flight.
-     * The write closes {@code reservation} when it ends. */
-    Future<WrittenBlock> startWrite(
-            BlockId id, RowBatch rows, TableSnapshot table, MemoryBudget.Reservation reservation) {
-        int keyColumnIndex = table.schema().timeColumnIndex();
+    /** Sorts, encodes and replicates {@code rows} in the background, and then closes {@code reservation}. */
+    BlockWrite startWrite(BlockId id, RowBatch rows, TableSnapshot table, MemoryBudget.Reservation reservation) {
         int byteCount = (int) Math.min(rows.getByteSize(), writeBudgetBytes);
-        Blocking.acquire(writeBudget, byteCount);
+        CompletableFuture<Boolean> admission = new CompletableFuture<>();
         FutureTask<WrittenBlock> write = new FutureTask<>(() -> {
-            EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
-            KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
-                    rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
-            WrittenBlock written = client.retryWhileUnavailable(
-                    () -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
-            registrar.addBlock(table.name(), written);
-            return written.toBuilder()
-                    .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
-                    .build();
+            Blocking.acquire(writeBudget, byteCount);
+            try {
+                admission.complete(true);
+                return writeBlock(id, rows, table);
+            } finally {
+                writeBudget.release(byteCount);
+            }
         });
         Thread.startVirtualThread(() -> {
             write.run();
             reservation.close();
-            writeBudget.release(byteCount);
+            admission.complete(false);
         });
-        return write;
+        return new BlockWrite(admission, write);
+    }
+
+    private WrittenBlock writeBlock(BlockId id, RowBatch rows, TableSnapshot table) {
+        int keyColumnIndex = table.schema().timeColumnIndex();
+        EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
+        KeyRangeSet occupiedKeys =
+                KeyRangeSet.coverKeys(rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
+        WrittenBlock written =
+                client.retryWhileUnavailable(() -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+        registrar.addBlock(table.name(), written);
+        return written.toBuilder()
+                .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
+                .build();
     }
 }

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -9,7 +8,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 
 /** Reads the tables of one catalog state. */
 final class SnapshotView implements ReadView {
@@ -18,14 +17,14 @@ final class SnapshotView implements ReadView {
     private final CatalogState state;
     private final BlockClient client;
     private final SnapshotPins pins;
-    private final Supplier<MemoryBudget.Reservation> scanReservations;
+    private final BiFunction<TableReader, ScanRequest, RowCursor> scanFactory;
 
     SnapshotView(
             Catalog catalog,
             CatalogState state,
             BlockClient client,
-            Supplier<MemoryBudget.Reservation> scanReservations) {
-        this.scanReservations = scanReservations;
+            BiFunction<TableReader, ScanRequest, RowCursor> scanFactory) {
+        this.scanFactory = scanFactory;
         this.catalog = catalog;
         this.state = state;
         this.client = client;
@@ -54,11 +53,7 @@ final class SnapshotView implements ReadView {
 
     @Override
     public RowCursor scanRows(ScanRequest request) {
-        TableReader reader = openReader(request.tableName(), KeyRangeSet.of(request.range()));
-        ScanMemory memory = new ScanMemory(scanReservations.get(), reader, request);
-        return request.order() == ScanRequest.RowOrder.UNORDERED
-                ? new UnorderedScan(reader, request, memory)
-                : new OrderedScan(reader, request, memory);
+        return scanFactory.apply(openReader(request.tableName(), KeyRangeSet.of(request.range())), request);
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the blocks one after another, in the order in which they were written. */
-final class UnorderedScan implements RowCursor {
+final class UnorderedScan implements PagedScan {
     private static final int FIRST_PAGE_BYTES = 256 << 10;
     private static final int PAGE_BYTES = 4 << 20;
 
@@ -13,22 +13,29 @@ final class UnorderedScan implements RowCursor {
     private static final int MAX_MEMORY_BYTES = BlockQueue.MAX_PREFETCH_COUNT * FIRST_PAGE_BYTES + 3 * PAGE_BYTES;
 
     private final BlockQueue blocks;
-    private final ScanMemory memory;
-    private final int pageDivisor;
+    private int pageBytes;
     private long remainingLimit;
 
-    UnorderedScan(TableReader reader, ScanRequest request, ScanMemory memory) {
-        this.memory = memory;
-        pageDivisor = memory.reserveBuffers(MAX_MEMORY_BYTES);
-        blocks = new BlockQueue(
-                reader.listBlocks(), block -> new BlockScan(reader, block, request, FIRST_PAGE_BYTES / pageDivisor));
+    UnorderedScan(TableReader reader, ScanRequest request) {
+        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request));
         remainingLimit = request.limit();
+    }
+
+    @Override
+    public long getMaxMemoryBytes() {
+        return MAX_MEMORY_BYTES;
+    }
+
+    @Override
+    public void resume(int pageDivisor) {
+        pageBytes = PAGE_BYTES / pageDivisor;
+        blocks.resume(FIRST_PAGE_BYTES / pageDivisor);
     }
 
     @Override
     public @Nullable RowBatch readBatch() {
         for (BlockScan scan = blocks.peek(); scan != null && remainingLimit > 0; scan = blocks.peek()) {
-            RowBatch rows = scan.readPage(PAGE_BYTES / pageDivisor);
+            RowBatch rows = scan.readPage(pageBytes);
             if (rows != null) {
                 int rowCount = (int) Math.min(remainingLimit, rows.getRowCount());
                 remainingLimit -= rowCount;
@@ -36,14 +43,13 @@ final class UnorderedScan implements RowCursor {
                         ? rows
                         : rows.selectRows(IntStream.range(0, rowCount).toArray());
             }
-            blocks.remove().close();
+            blocks.remove().suspend(0);
         }
         return null;
     }
 
     @Override
-    public void close() {
-        blocks.close();
-        memory.close();
+    public void suspend() {
+        blocks.suspend();
     }
 }

@@ -28,15 +28,15 @@ public record CopyCommands(
         Transaction transaction = context.getTransaction();
         ColumnSelection selection = ColumnSelection.of(
                 transaction.getWritableSchema(copy.tableName(), Privilege.INSERT), copy.columnNames());
-        CopyLoader loader = new CopyLoader(
-                copy.tableName(),
-                selection,
-                copy.options(),
-                context.getTimeZone(),
-                executor,
-                rows -> transaction.append(copy.tableName(), rows));
         try (var reservation = budget.openReservation(context.getUser(), "COPY FROM")) {
-            loader.reserveBuffers(reservation);
+            CopyLoader loader = new CopyLoader(
+                    copy.tableName(),
+                    selection,
+                    copy.options(),
+                    context.getTimeZone(),
+                    executor,
+                    reservation,
+                    rows -> transaction.append(copy.tableName(), rows));
             return "COPY "
                     + loader.loadRows(channel.startCopyIn(
                             copy.options().isBinary(), selection.columnIndexes().size()));

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans and runs INSERT. */
 public record InsertCommands(QueryEngine engine, QueryContext context) {
-    private static final int BATCH_ROW_COUNT = 1024;
+    /** A batch is outside the memory budget until it is appended, so its size must not depend on the width of a row. */
+    private static final int BATCH_BYTES = 64 << 10;
 
     public Plan planInsertValues(Statement.InsertValues insert, List<PgType> declaredTypes) {
         int fieldCount = insert.rows().getFirst().size();
@@ -85,7 +86,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
 
     private void endRow(RowAssembler assembler, String tableName) {
         assembler.endRow();
-        if (assembler.getRowCount() == BATCH_ROW_COUNT) {
+        if (assembler.getByteSize() >= BATCH_BYTES) {
             context.getTransaction().append(tableName, assembler.buildBatch());
         }
     }

@@ -22,8 +22,10 @@ public final class CopyLoader {
     private static final int BUFFER_BYTES = 256 << 10;
     private static final int PENDING_BUFFERS_PER_THREAD = 2;
 
-    /** A buffer and its parsed rows, at up to 8 bytes for every 2 of input. */
-    private static final long HEAP_BYTES_PER_BUFFER = 5L * BUFFER_BYTES;
+    /** Input and its parsed rows, at up to 8 bytes for every 2 of input. */
+    private static final long HEAP_BYTES_PER_INPUT_BYTE = 5;
+
+    private record PendingBuffer(Future<CopyReader.Result> result, long heapBytes) {}
 
     private final String tableName;
     private final ColumnSelection selection;
@@ -31,8 +33,8 @@ public final class CopyLoader {
     private final ZoneId timeZone;
     private final Consumer<RowBatch> rowConsumer;
     private final FairExecutor executor;
-    private final Queue<Future<CopyReader.Result>> pendingResults = new ArrayDeque<>();
-    private int maxPendingBufferCount;
+    private final MemoryBudget.Reservation reservation;
+    private final Queue<PendingBuffer> pendingBuffers = new ArrayDeque<>();
     private long lineCount;
     private long rowCount;
     private boolean hasEndMarker;
@@ -43,22 +45,15 @@ public final class CopyLoader {
             CopyOptions options,
             ZoneId timeZone,
             FairExecutor executor,
+            MemoryBudget.Reservation reservation,
             Consumer<RowBatch> rowConsumer) {
         this.tableName = tableName;
         this.selection = selection;
         this.options = options;
         this.timeZone = timeZone;
         this.executor = executor;
-        this.maxPendingBufferCount = PENDING_BUFFERS_PER_THREAD * executor.getThreadCount();
+        this.reservation = reservation;
         this.rowConsumer = rowConsumer;
-    }
-
-    /** Reserves the buffers of {@link #loadRows}, which parses one at a time if memory is short. */
-    public void reserveBuffers(MemoryBudget.Reservation reservation) {
-        if (!reservation.tryResize((maxPendingBufferCount + 1) * HEAP_BYTES_PER_BUFFER)) {
-            maxPendingBufferCount = 1;
-            reservation.resize(2 * HEAP_BYTES_PER_BUFFER, SqlLimits.MEMORY_TIMEOUT);
-        }
     }
 
     /** Reads {@code input} to its end and returns the row count. An error names the first bad line. */
@@ -67,6 +62,7 @@ public final class CopyLoader {
         int bufferSize = BUFFER_BYTES
                 / selection.schema().columns().size()
                 * selection.columnIndexes().size();
+        reserveBuffer(bufferSize);
         byte[] bytes = new byte[bufferSize];
         int length = 0;
         boolean isFirstBuffer = true;
@@ -88,13 +84,13 @@ public final class CopyLoader {
                         "row exceeds the limit of " + SqlLimits.MAX_COPY_ROW_BYTES
                                 + " bytes, or has an unterminated quote"));
             }
-            byte[] nextBytes = Arrays.copyOfRange(
-                    bytes, rowEnd, rowEnd + Math.clamp(2L * length, bufferSize, SqlLimits.MAX_COPY_ROW_BYTES));
             if (rowEnd > 0) {
                 parseBuffer(bytes, rowEnd, isFirstBuffer);
                 isFirstBuffer = false;
             }
-            bytes = nextBytes;
+            int nextSize = Math.clamp(2L * length, bufferSize, SqlLimits.MAX_COPY_ROW_BYTES);
+            reserveBuffer(nextSize);
+            bytes = Arrays.copyOfRange(bytes, rowEnd, rowEnd + nextSize);
         }
     }
 
@@ -119,17 +115,37 @@ public final class CopyLoader {
         };
     }
 
+    /** Resizes the reservation to the pending buffers and a new one. If memory is short, none stays pending. */
+    private void reserveBuffer(int byteCount) {
+        long pendingBytes =
+                pendingBuffers.stream().mapToLong(PendingBuffer::heapBytes).sum();
+        if (!reservation.tryResizeOptional(pendingBytes + estimateHeapBytes(byteCount))) {
+            consumeResults(0);
+            reservation.shrinkTo(estimateHeapBytes(byteCount));
+            if (!reservation.tryResizeInShare(estimateHeapBytes(byteCount))) {
+                reservation.close();
+                reservation.resize(estimateHeapBytes(byteCount), SqlLimits.MEMORY_TIMEOUT);
+            }
+        }
+    }
+
+    /** A buffer of the usual size also covers the unlisted columns of its rows. */
+    private static long estimateHeapBytes(int bufferSize) {
+        return HEAP_BYTES_PER_INPUT_BYTE * Math.max(bufferSize, BUFFER_BYTES);
+    }
+
     private void parseBuffer(byte[] bytes, int length, boolean isFirstBuffer) {
-        pendingResults.add(
-                executor.submit(this, () -> createReader(bytes, length).readBuffer(isFirstBuffer)));
-        consumeResults(maxPendingBufferCount);
+        pendingBuffers.add(new PendingBuffer(
+                executor.submit(this, () -> createReader(bytes, length).readBuffer(isFirstBuffer)),
+                estimateHeapBytes(bytes.length)));
+        consumeResults(PENDING_BUFFERS_PER_THREAD * executor.getThreadCount());
     }
 
     private void consumeResults(int maxPendingCount) {
-        while (!pendingResults.isEmpty()
-                && (pendingResults.size() > maxPendingCount
-                        || pendingResults.element().isDone())) {
-            consumeResult(Blocking.await(pendingResults.remove()));
+        while (!pendingBuffers.isEmpty()
+                && (pendingBuffers.size() > maxPendingCount
+                        || pendingBuffers.element().result.isDone())) {
+            consumeResult(Blocking.await(pendingBuffers.remove().result));
         }
     }
 

@@ -128,8 +128,13 @@ public final class RowAssembler {
         rowCount++;
     }
 
-    public int getRowCount() {
-        return rowCount;
+    /** Returns what {@link RowBatch#getByteSize} would return for the completed rows. */
+    public long getByteSize() {
+        long byteSize = 0;
+        for (ColumnVector vector : vectors) {
+            byteSize += vector.getByteSize();
+        }
+        return byteSize;
     }
 
     /** Returns the completed rows and starts an empty batch. */

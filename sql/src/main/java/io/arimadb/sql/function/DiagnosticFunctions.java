@@ -4,6 +4,7 @@ import static io.arimadb.sql.function.ForecastFunctions.FIT_ID;
 import static io.arimadb.sql.function.ForecastFunctions.getFitId;
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.diagnostics.Root;
 import io.arimadb.model.diagnostics.Roots;
@@ -14,6 +15,7 @@ import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that examine a series or a fitted model. */
@@ -85,10 +87,12 @@ final class DiagnosticFunctions {
     private static List<CorrelogramLag> computeSeriesCorrelogram(FunctionCall call) {
         String differencing = call.findArgument("differencing", String.class).orElse("(0,0,0)");
         Consumer<String> warningListener = call.scope().getContext()::sendWarning;
-        List<CorrelogramLag> lags = call.scope()
-                .getFits()
-                .computeSeriesCorrelogram(
-                        SearchArguments.createRequest(call, differencing), getMaxLag(call), warningListener);
+        List<CorrelogramLag> lags = computeLags(
+                call,
+                maxLag -> call.scope()
+                        .getFits()
+                        .computeSeriesCorrelogram(
+                                SearchArguments.createRequest(call, differencing), maxLag, warningListener));
         lags.stream()
                 .filter(lag -> Double.isNaN(lag.pacf()))
                 .findFirst()
@@ -103,10 +107,13 @@ final class DiagnosticFunctions {
     }
 
     private static List<CorrelogramLag> computeResidualCorrelogram(FunctionCall call) {
-        return call.scope().getFits().computeResidualCorrelogram(getFitId(call), getMaxLag(call));
+        return computeLags(call, maxLag -> call.scope().getFits().computeResidualCorrelogram(getFitId(call), maxLag));
     }
 
-    private static int getMaxLag(FunctionCall call) {
-        return call.findArgument(MAX_LAG.name(), Integer.class).orElse(DEFAULT_MAX_LAG);
+    private static List<CorrelogramLag> computeLags(FunctionCall call, IntFunction<List<CorrelogramLag>> computation) {
+        int maxLag = call.findArgument(MAX_LAG.name(), Integer.class).orElse(DEFAULT_MAX_LAG);
+        // The computation refuses a max_lag outside this range.
+        return call.scope()
+                .computeRows("a correlogram", Math.clamp(maxLag, 0, Order.MAX_LAG), () -> computation.apply(maxLag));
     }
 }

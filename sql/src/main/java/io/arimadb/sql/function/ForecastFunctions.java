@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitFilter;
@@ -10,10 +11,12 @@ import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
@@ -38,7 +41,7 @@ final class ForecastFunctions {
                     LEVEL,
                     Parameter.createOptional("from_newest_rows", PgType.BOOL)),
             createRowType(PgType.TEXT),
-            ForecastFunctions::computeForecast,
+            ForecastFunctions::computeForecastRows,
             call -> createRowType(getTimeType(call)));
 
     static final SqlFunction<BacktestResult> BACKTEST = new SqlFunction<>(
@@ -117,23 +120,33 @@ final class ForecastFunctions {
         }
     }
 
-    private static List<ForecastRow> computeForecast(FunctionCall call) {
-        Forecast forecast = call.scope()
-                .getFits()
-                .forecast(
-                        getFitId(call),
-                        call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
-                        getLevel(call),
-                        call.findArgument("from_newest_rows", Boolean.class).orElse(false),
-                        call.scope().getContext()::sendWarning);
+    /** Returns a forecast that stays reserved in the memory budget until the statement ends. */
+    static Forecast computeForecast(
+            StatementScope scope, long fitId, int stepCount, double level, boolean fromNewestRows) {
+        Forecaster.checkArguments(stepCount, level);
+        return scope.computeRows(
+                "a forecast",
+                stepCount,
+                () -> scope.getFits()
+                        .forecast(fitId, stepCount, level, fromNewestRows, scope.getContext()::sendWarning));
+    }
+
+    private static List<ForecastRow> computeForecastRows(FunctionCall call) {
+        Forecast forecast = computeForecast(
+                call.scope(),
+                getFitId(call),
+                call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
+                getLevel(call),
+                call.findArgument("from_newest_rows", Boolean.class).orElse(false));
         ColumnVector times = new ColumnVector(forecast.timeColumnType());
         forecast.steps().forEach(step -> times.appendLong(forecast.getKey(step)));
-        return forecast.steps().stream()
-                .map(step -> new ForecastRow(
+        ZoneId timeZone = call.scope().getContext().getTimeZone();
+        return Lists.transform(
+                forecast.steps(),
+                step -> new ForecastRow(
                         step,
                         ColumnTypes.toPgType(times.getType()),
                         requireNonNull(ColumnTypes.getValue(times, step.step() - 1)),
-                        call.scope().getContext().getTimeZone()))
-                .toList();
+                        timeZone));
     }
 }

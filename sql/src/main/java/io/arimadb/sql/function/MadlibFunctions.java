@@ -89,13 +89,8 @@ final class MadlibFunctions {
         StatementScope scope = call.scope();
         String outputTable = getOutputName(call, "");
         long fitId = readFitId(scope.getTables(), MadlibArguments.getIdentifier(call, "model_table"));
-        Forecast forecast = scope.getFits()
-                .forecast(
-                        fitId,
-                        call.getArgument("steps_ahead", Integer.class),
-                        ForecastFunctions.DEFAULT_LEVEL,
-                        true,
-                        scope.getContext()::sendWarning);
+        Forecast forecast = ForecastFunctions.computeForecast(
+                scope, fitId, call.getArgument("steps_ahead", Integer.class), ForecastFunctions.DEFAULT_LEVEL, true);
         RowType<ForecastStep> columns = new RowType<ForecastStep>()
                 .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
                 .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);

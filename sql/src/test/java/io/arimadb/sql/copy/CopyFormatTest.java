@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.sql.ByteMutator;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.protocol.ClientChannel;
@@ -176,7 +177,13 @@ class CopyFormatTest {
                 .forEach(index -> rows.add(
                         Arrays.asList(batch.getValue(0, index), batch.getValue(1, index), batch.getValue(2, index))));
         CopyLoader loader = new CopyLoader(
-                "t", ColumnSelection.of(SCHEMA, List.of()), parseOptions(options), ZoneOffset.UTC, EXECUTOR, collector);
+                "t",
+                ColumnSelection.of(SCHEMA, List.of()),
+                parseOptions(options),
+                ZoneOffset.UTC,
+                EXECUTOR,
+                new MemoryBudget(1 << 30).openReservation("ann", "COPY FROM"),
+                collector);
         assertThat(loader.loadRows(new ByteArrayInputStream(data)::readNBytes)).isEqualTo(rows.size());
         return rows;
     }

@@ -76,6 +76,22 @@ class OverloadTest extends SqlTestBase {
     }
 
     @Test
+    void forecastIsReservedWhileItsCursorIsOpen() throws SQLException {
+        execute("SELECT arima_generate('t', 100)");
+        String fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')")
+                .getFirst();
+        String forecast = "SELECT * FROM arima_forecast(%s, 100000)".formatted(fitId);
+        execute(analyst, "BEGIN; DECLARE c CURSOR FOR " + forecast + "; FETCH 1 FROM c");
+        assertThat(budget.getUserBytes(USER)).isBetween(100_000L * 48, 100_000L * 100);
+        execute(analyst, "CLOSE c");
+        assertThat(budget.getUserBytes(USER)).isZero();
+        try (var _ = fillShare()) {
+            assertSqlError("53200", () -> execute(analyst, forecast))
+                    .hasMessageContainingAll("a forecast", USER, "memory budget");
+        }
+    }
+
+    @Test
     void canceledSessionWhoseClientDoesNotReadIsClosed() throws SQLException {
         PGConnection client = analyst.unwrap(PGConnection.class);
         String activity = "SELECT state FROM pg_stat_activity WHERE pid = " + client.getBackendPID();

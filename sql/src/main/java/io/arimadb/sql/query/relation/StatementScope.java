@@ -2,19 +2,30 @@ package io.arimadb.sql.query.relation;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.QueryContext;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one execution of a statement can read: the cluster, its session, and one snapshot of all tables. */
 public final class StatementScope implements AutoCloseable {
+    /** A row of a few numbers, with the arrays and messages that compute it and carry it from the leader. */
+    private static final long PEAK_BYTES_PER_ROW = 400;
+
+    private static final long RETAINED_BYTES_PER_ROW = 80;
+
     private final Coordinator coordinator;
     private final QueryContext context;
     private final Instant startTime = Instant.now();
+    private final List<MemoryBudget.Reservation> reservations = new ArrayList<>();
     private @Nullable ReadView tables;
 
     public StatementScope(Coordinator coordinator, QueryContext context) {
@@ -55,8 +66,23 @@ public final class StatementScope implements AutoCloseable {
         return context.getTransaction();
     }
 
+    /**
+     * Waits for the memory of {@code rowCount} rows of a few numbers each, and runs {@code computation}. The rows stay
+     * reserved until the statement ends.
+     */
+    public <T> T computeRows(String purpose, int rowCount, Supplier<T> computation) {
+        MemoryBudget.Reservation reservation = coordinator
+                .getMemoryBudget()
+                .reserveBytes(context.getUser(), purpose, rowCount * PEAK_BYTES_PER_ROW, SqlLimits.MEMORY_TIMEOUT);
+        reservations.add(reservation);
+        T result = computation.get();
+        reservation.shrinkTo(rowCount * RETAINED_BYTES_PER_ROW);
+        return result;
+    }
+
     @Override
     public void close() {
+        reservations.forEach(MemoryBudget.Reservation::close);
         if (tables != null) {
             tables.close();
             tables = null;
