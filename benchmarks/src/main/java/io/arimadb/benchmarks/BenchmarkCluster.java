@@ -1,6 +1,7 @@
 package io.arimadb.benchmarks;
 
 import com.google.common.base.Suppliers;
+import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.cluster.ClusterOptions;
@@ -9,6 +10,7 @@ import io.arimadb.testing.ProcessCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -23,16 +25,25 @@ public final class BenchmarkCluster {
     @Option(names = "--workers", description = "Workers of the temporary cluster.")
     private int workerCount = 4;
 
+    @Option(names = "--chunk-rows", description = "The most rows in a chunk of the temporary cluster.")
+    private @Nullable Integer chunkRows;
+
     @Mixin
     private ConnectionOptions connectionOptions = new ConnectionOptions();
 
     private final Supplier<ProcessCluster> localCluster = Suppliers.memoize(() -> ProcessCluster.start(
-            new ClusterOptions(0, coordinatorCount, workerCount, null, null), LaunchSettings.DEFAULT));
+            new ClusterOptions(0, coordinatorCount, workerCount, null, null, chunkRows), LaunchSettings.DEFAULT));
 
     public Connection connect() throws SQLException {
         return usesRunningCluster
                 ? connectionOptions.connect().connection()
                 : localCluster.get().connect();
+    }
+
+    public int getChunkRows() throws SQLException {
+        try (Client client = new Client(connect())) {
+            return client.getChunkRows();
+        }
     }
 
     public Endpoint getEndpoint() {

@@ -1,6 +1,5 @@
 package io.arimadb.common;
 
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +8,6 @@ import org.jspecify.annotations.Nullable;
 public final class Memo<T> {
     private final Semaphore lock = new Semaphore(1);
     private volatile @Nullable T value;
-
-    public Optional<T> getIfComputed() {
-        return Optional.ofNullable(value);
-    }
 
     /** If a computation fails or is canceled, the next waiting caller runs its own. */
     public T get(Supplier<? extends T> computation) {

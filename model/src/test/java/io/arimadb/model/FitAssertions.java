@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
 
@@ -24,7 +25,18 @@ public final class FitAssertions {
     }
 
     public static FittedModel fitSequential(double[] values, String order, FitOptions options) {
-        return Estimator.fitSequential(MemorySegment.ofArray(values), Order.parse(order), options);
+        return Estimator.fitSequential(
+                MemorySegment.ofArray(values),
+                ChunkBoundaries.countConsecutiveRows(values.length, ChunkBoundaries.DEFAULT_CHUNK_ROWS),
+                Order.parse(order),
+                options);
+    }
+
+    /** Chooses the start on the chunks of {@link #fitChunked}, as the sequential fit does on those of its cluster. */
+    public static FittedModel fitSequential(double[] values, String order, int chunkCount) {
+        return new Estimator(FitOptions.DEFAULT)
+                .fitOrderSequentially(
+                        MemorySegment.ofArray(values), LocalSeries.of(values, chunkCount), Order.parse(order));
     }
 
     public static FittedModel fitChunked(double[] values, String order, FitOptions options, int chunkCount) {

@@ -14,12 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RidgeTest {
     @ParameterizedTest
     @ValueSource(strings = {"(1,1,1)", "(2,1,2)", "(2,1,5)", "(4,1,1)", "(5,1,3)", "(5,1,4)", "(4,2,4)"})
-    void allChunkingsEndAtOnePoint(String order) {
+    void chunkedAndSequentialFitsEndAtOnePoint(String order) {
         double[] values = createStep(169, 192);
-        FittedModel sequential = fitSequential(values, order);
-
-        assertThat(sequential.sumOfSquares()).isCloseTo(1, within(1e-6));
         for (int chunkCount : new int[] {1, 10, 28}) {
+            FittedModel sequential = fitSequential(values, order, chunkCount);
+
+            assertThat(sequential.sumOfSquares()).isCloseTo(1, within(1e-6));
             assertThat(fitChunked(values, order, FitOptions.DEFAULT, chunkCount).coefficients())
                     .containsExactly(sequential.coefficients(), within(1e-9));
         }

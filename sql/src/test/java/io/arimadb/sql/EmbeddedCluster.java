@@ -116,6 +116,7 @@ public final class EmbeddedCluster {
                 raftAddress.port(),
                 List.of(new CoordinatorConfig.Peer(coordinatorAddress, raftAddress)),
                 1,
+                1024,
                 ScramVerifier.createVerifier(PASSWORD),
                 CoordinatorConfig.DEFAULT_FIT_WAIT_TIMEOUT,
                 null));

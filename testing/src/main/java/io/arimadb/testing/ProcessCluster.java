@@ -23,6 +23,9 @@ import java.util.function.Supplier;
  * processes and deletes their data.
  */
 public final class ProcessCluster implements AutoCloseable {
+    /** Gives the series of the tests hundreds of chunks. */
+    public static final int CHUNK_ROWS = 256;
+
     private static final Supplier<ProcessCluster> SHARED = Suppliers.memoize(() -> start(1, 3));
 
     private final LaunchSettings settings;
@@ -41,9 +44,14 @@ public final class ProcessCluster implements AutoCloseable {
         return SHARED.get();
     }
 
-    /** Starts a cluster with two segments per worker and {@link TestLaunchSettings}. */
+    /** Starts a cluster with two segments per worker, {@link #CHUNK_ROWS} and {@link TestLaunchSettings}. */
     public static ProcessCluster start(int coordinatorCount, int workerCount) {
-        return start(new ClusterOptions(0, coordinatorCount, workerCount, 2, null), new TestLaunchSettings());
+        return start(coordinatorCount, workerCount, CHUNK_ROWS);
+    }
+
+    public static ProcessCluster start(int coordinatorCount, int workerCount, int chunkRows) {
+        return start(
+                new ClusterOptions(0, coordinatorCount, workerCount, 2, null, chunkRows), new TestLaunchSettings());
     }
 
     /** Returns once every coordinator serves SQL and sees every worker. */

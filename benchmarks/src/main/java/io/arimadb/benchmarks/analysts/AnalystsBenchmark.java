@@ -27,7 +27,6 @@ import picocli.CommandLine.Option;
 public final class AnalystsBenchmark implements Callable<Integer> {
     private static final int SETUP_CONCURRENCY = 8;
 
-    private final AnswerChecker checker = new AnswerChecker();
     private final Measurements writeWaits = new Measurements();
 
     @Mixin
@@ -63,13 +62,14 @@ public final class AnalystsBenchmark implements Callable<Integer> {
                 ContiguousSet.closedOpen(0, Analyst.COUNT).asList(),
                 SETUP_CONCURRENCY,
                 index -> Analyst.createUser(cluster.getEndpoint(), index));
+        AnswerChecker checker = new AnswerChecker(cluster.getChunkRows());
         SearchReport report = new SearchReport(traffic);
         for (int runIndex = 0; runIndex < runCount; runIndex++) {
             List<CompletedSearch> searches = executeRun(runIndex, analysts, series);
             report.printRun(searches);
             checker.checkSearches(searches);
         }
-        printTotals(report);
+        printTotals(report, checker);
         try (Client administrator = new Client(cluster.connect())) {
             for (Analyst analyst : analysts) {
                 analyst.dropUser(administrator);
@@ -119,7 +119,7 @@ public final class AnalystsBenchmark implements Callable<Integer> {
         }
     }
 
-    private void printTotals(SearchReport report) {
+    private void printTotals(SearchReport report, AnswerChecker checker) {
         checker.getViolations().forEach(System.out::println);
         System.out.printf("%nall %d runs at scale %s%n", runCount, scale);
         report.printTotals();

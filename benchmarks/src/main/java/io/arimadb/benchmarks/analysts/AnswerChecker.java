@@ -11,6 +11,7 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.series.ChunkBoundaries;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,20 +31,28 @@ final class AnswerChecker {
     private record SnapshotFit(TrackedSeries series, long snapshotVersion, String order) {}
 
     private record SequentialFit(TrackedSeries series, int writeCount, String order) {
-        ModelRow computeModel() {
+        ModelRow computeModel(int chunkRows) {
             try (Arena arena = Arena.ofConfined()) {
                 MemorySegment values = arena.allocateFrom(ValueLayout.JAVA_DOUBLE, series.reproduceValues(writeCount));
-                return ModelRow.fromModel(
-                        Estimator.fitSequential(values, OrderList.parse(order).getFirst(), FitOptions.DEFAULT));
+                long rowCount = values.byteSize() / Double.BYTES;
+                LongUnaryOperator keys =
+                        row -> row * series.getDefinition().createSpec().getKeyStep();
+                int[] chunkRowCounts =
+                        ChunkBoundaries.of(keys, rowCount, chunkRows).countRows(keys, rowCount);
+                return ModelRow.fromModel(Estimator.fitSequential(
+                        values, chunkRowCounts, OrderList.parse(order).getFirst(), FitOptions.DEFAULT));
             }
         }
     }
 
-    private final LoadingCache<SequentialFit, ModelRow> sequentialModels =
-            CacheBuilder.newBuilder().build(CacheLoader.from(SequentialFit::computeModel));
+    private final LoadingCache<SequentialFit, ModelRow> sequentialModels;
     private final Map<SnapshotFit, ModelRow> firstModels = new ConcurrentHashMap<>();
     private final Multiset<String> checkCounts = ConcurrentHashMultiset.create();
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+
+    AnswerChecker(int chunkRows) {
+        sequentialModels = CacheBuilder.newBuilder().build(CacheLoader.from(fit -> fit.computeModel(chunkRows)));
+    }
 
     void checkSearches(List<CompletedSearch> searches) {
         searches.parallelStream().forEach(search -> {

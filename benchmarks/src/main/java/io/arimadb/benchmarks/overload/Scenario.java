@@ -21,9 +21,10 @@ enum Scenario {
     COMMON_TABLES(1, () -> withTimeout(createDoublingTables())),
     CUBE(1, () -> withTimeout(createCube())),
     SORTED_CURSOR(1, () -> openCursor("SELECT * FROM overload_long ORDER BY value", 1)),
-    /** With {@code --workers 1}, one worker's results exceed a message. */
-    SEASONAL_SEARCHES(1, () -> createSearches(3, "(0..3,0,0..3)(0..1,0,1)[48](0,1,1)[336]", 8192)),
-    SHORT_CHUNKS(1, () -> createSearches(1, "(1,0,1)(0,1,1)[336]", 200)),
+    /** With {@code --workers 1 --chunk-rows 8192}, one worker's results exceed a message. */
+    SEASONAL_SEARCHES(1, () -> createSearches(3, "(0..3,0,0..3)(0..1,0,1)[48](0,1,1)[336]")),
+    /** With {@code --chunk-rows 200}, the chunks are shorter than the state. */
+    SHORT_CHUNKS(1, () -> createSearches(1, "(1,0,1)(0,1,1)[336]")),
     CONNECTIONS(500, () -> List.of("SELECT 1"));
 
     private final int sessionCount;
@@ -52,10 +53,9 @@ enum Scenario {
     }
 
     /** Submits all searches on 2e7 load-shaped rows, and then waits for each, which its request id names. */
-    private static List<String> createSearches(int searchCount, String orders, int chunkRows) {
-        List<String> calls = Stream.generate(
-                        () -> "('overload_load', 'value', '%s', chunk_rows => %d, request_id => '%s')"
-                                .formatted(orders, chunkRows, UUID.randomUUID()))
+    private static List<String> createSearches(int searchCount, String orders) {
+        List<String> calls = Stream.generate(() ->
+                        "('overload_load', 'value', '%s',  request_id => '%s')".formatted(orders, UUID.randomUUID()))
                 .limit(searchCount)
                 .toList();
         List<String> statements = new ArrayList<>(

@@ -135,11 +135,13 @@ public final class SearchBenchmark implements Callable<Integer> {
         }
         List<ModelRow> models = List.copyOf(originalModels.values());
         if (modelsFile != null && isFirst) {
-            Files.writeString(modelsFile, new Gson().toJson(models));
+            Files.writeString(
+                    modelsFile, new Gson().toJson(new SequentialBenchmark.SavedModels(cluster.getChunkRows(), models)));
         }
         if (verifies) {
             SequentialBenchmark.compareModels(
-                    SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), true), models);
+                    SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), cluster.getChunkRows(), true),
+                    models);
         }
     }
 

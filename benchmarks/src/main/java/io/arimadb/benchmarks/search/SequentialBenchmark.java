@@ -10,7 +10,7 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.series.CanonicalTiles;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -31,6 +31,9 @@ import picocli.CommandLine.Option;
 /** Regenerates a series in this process, at 8 bytes of memory a row, and fits it as {@code fit --sequential} does. */
 @Command(name = "sequential", description = "Times the sequential fit, and checks a cluster's models against it.")
 public final class SequentialBenchmark implements Callable<Integer> {
+    /** The content of {@code --models-file}. */
+    record SavedModels(int chunkRows, List<ModelRow> models) {}
+
     @Mixin
     private SeriesOptions series = new SeriesOptions();
 
@@ -42,30 +45,31 @@ public final class SequentialBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<ModelRow> models = modelsFile == null
-                ? List.of()
-                : List.of(new Gson().fromJson(Files.readString(modelsFile), ModelRow[].class));
+        SavedModels saved = modelsFile == null
+                ? new SavedModels(ChunkBoundaries.DEFAULT_CHUNK_ROWS, List.of())
+                : new Gson().fromJson(Files.readString(modelsFile), SavedModels.class);
+        List<ModelRow> models = saved.models();
         String orders = series.orders == null && modelsFile != null
                 ? ModelRow.listOrders(models)
                 : series.drawOrders(new SplittableRandom(series.seed));
-        List<ModelRow> references = fitModels(series.createSpec(0), orders, fitsOrdersInParallel);
+        List<ModelRow> references = fitModels(series.createSpec(0), orders, saved.chunkRows(), fitsOrdersInParallel);
         if (modelsFile != null) {
             compareModels(references, models);
         }
         return 0;
     }
 
-    static List<ModelRow> fitModels(SeriesSpec spec, String orders, boolean isParallel) {
+    static List<ModelRow> fitModels(SeriesSpec spec, String orders, int chunkRows, boolean isParallel) {
         try (Arena arena = Arena.ofShared()) {
             MemorySegment values = generateValues(spec, arena);
             Stopwatch stopwatch = Stopwatch.createStarted();
             LongUnaryOperator keys = row -> row * spec.getKeyStep();
-            LocalSeries tiles = LocalSeries.ofTiles(
-                    values, CanonicalTiles.of(keys, spec.rowCount()).countRows(keys, spec.rowCount()));
+            LocalSeries chunks = LocalSeries.ofChunks(
+                    values, ChunkBoundaries.of(keys, spec.rowCount(), chunkRows).countRows(keys, spec.rowCount()));
             Estimator estimator = new Estimator(FitOptions.DEFAULT);
             List<ModelRow> references = StreamSupport.stream(
                             OrderList.parse(orders).spliterator(), isParallel)
-                    .map(order -> ModelRow.fromModel(estimator.fitOrderSequentially(values, tiles, order)))
+                    .map(order -> ModelRow.fromModel(estimator.fitOrderSequentially(values, chunks, order)))
                     .toList();
             System.out.printf("sequential fit: %.3f s%n", stopwatch.elapsed().toNanos() / 1e9);
             return references;

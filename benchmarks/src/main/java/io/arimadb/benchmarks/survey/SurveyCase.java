@@ -2,7 +2,6 @@ package io.arimadb.benchmarks.survey;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
@@ -15,7 +14,6 @@ import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
-import io.arimadb.model.series.CanonicalTiles;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
@@ -65,18 +63,19 @@ record SurveyCase(
         List<LocalSeries> layouts =
                 chunkRowCounts.stream().map(this::createLayout).toList();
         MemorySegment rows = MemorySegment.ofArray(values);
-        LocalSeries tiles = LocalSeries.ofTiles(rows, CanonicalTiles.countConsecutiveRows(values.length));
-        Map<LocalSeries, Estimator> estimators =
-                Maps.toMap(Iterables.concat(List.of(tiles), layouts), _ -> new Estimator(options));
+        Map<LocalSeries, Estimator> sequentialEstimators = Maps.toMap(layouts, _ -> new Estimator(options));
+        Map<LocalSeries, Estimator> estimators = Maps.toMap(layouts, _ -> new Estimator(options));
         List<FittedModel> models = new ArrayList<>();
         for (Order order : OrderList.parse(orders)) {
-            Outcome sequential =
-                    Outcome.of(() -> requireNonNull(estimators.get(tiles)).fitOrderSequentially(rows, tiles, order));
-            recordFit(report, order, sequential);
-            if (sequential.model != null) {
-                models.add(sequential.model);
-            }
             for (LocalSeries layout : layouts) {
+                Outcome sequential = Outcome.of(() ->
+                        requireNonNull(sequentialEstimators.get(layout)).fitOrderSequentially(rows, layout, order));
+                if (layout.equals(layouts.getFirst())) {
+                    recordFit(report, order, sequential);
+                    if (sequential.model != null) {
+                        models.add(sequential.model);
+                    }
+                }
                 Outcome chunked = Outcome.of(
                         () -> requireNonNull(estimators.get(layout)).fitOrder(layout, order, FitListener.NONE));
                 comparePair(report, order, sequential, chunked, layout.getChunkRowCount(0));

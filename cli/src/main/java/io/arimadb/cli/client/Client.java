@@ -37,6 +37,14 @@ public record Client(Connection connection) implements AutoCloseable {
         return connection.unwrap(PGConnection.class).getCopyAPI();
     }
 
+    /** Returns the cluster's maximum number of rows in a chunk. */
+    public int getChunkRows() throws SQLException {
+        return executeQuery("SELECT chunk_rows FROM arimadb_cluster")
+                .getColumn("chunk_rows", Number.class)
+                .getFirst()
+                .intValue();
+    }
+
     public TableSchema getSchema(String table) throws SQLException {
         return findSchema(table).orElseThrow(() -> new InvalidInputException("table \"%s\" does not exist", table));
     }

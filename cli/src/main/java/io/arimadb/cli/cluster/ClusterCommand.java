@@ -2,6 +2,7 @@ package io.arimadb.cli.cluster;
 
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.worker.membership.IdentityFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,8 +53,16 @@ public final class ClusterCommand {
         @Nullable
         Integer replicationFactor;
 
+        @Option(
+                names = "--chunk-rows",
+                paramLabel = "N",
+                description = "The most rows in a chunk (default: " + ChunkBoundaries.DEFAULT_CHUNK_ROWS + ").")
+        @Nullable
+        Integer chunkRows;
+
         ClusterOptions toOptions() {
-            return new ClusterOptions(port, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor);
+            return new ClusterOptions(
+                    port, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, chunkRows);
         }
     }
 

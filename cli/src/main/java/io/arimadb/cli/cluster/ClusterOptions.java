@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.series.ChunkBoundaries;
+import io.arimadb.rpc.chunk.ChunkLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +23,8 @@ public record ClusterOptions(
         @Nullable Integer coordinatorCount,
         @Nullable Integer workerCount,
         @Nullable Integer segmentsPerWorker,
-        @Nullable Integer replicationFactor) {
+        @Nullable Integer replicationFactor,
+        @Nullable Integer chunkRows) {
     private static final int MAX_WORKER_COUNT = 1000;
     private static final int MAX_SEGMENTS_PER_WORKER = 256;
 
@@ -32,6 +35,21 @@ public record ClusterOptions(
         checkRange("--port", sqlPort, 0, 65535);
         checkRange("--workers", workerCount, 1, MAX_WORKER_COUNT);
         checkRange("--segments-per-worker", segmentsPerWorker, 1, MAX_SEGMENTS_PER_WORKER);
+        checkRange("--chunk-rows", chunkRows, 1, ChunkLimits.MAX_ROW_COUNT);
+    }
+
+    public ClusterOptions(
+            @Nullable Integer sqlPort,
+            @Nullable Integer coordinatorCount,
+            @Nullable Integer workerCount,
+            @Nullable Integer segmentsPerWorker,
+            @Nullable Integer replicationFactor) {
+        this(sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, null);
+    }
+
+    public ClusterOptions withChunkRows(@Nullable Integer rowCount) {
+        return new ClusterOptions(
+                sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, rowCount);
     }
 
     ClusterSpec createSpec(PortRegistry ports) throws IOException {
@@ -52,6 +70,7 @@ public record ClusterOptions(
                 ClusterSpec.FORMAT_VERSION,
                 requireNonNullElse(replicationFactor, Math.min(3, workers)),
                 requireNonNullElse(segmentsPerWorker, 4),
+                chunkRows,
                 nodes);
         return addWorkers(spec, workers, ports);
     }
@@ -64,6 +83,8 @@ public record ClusterOptions(
                 spec.getNodes(Role.COORDINATOR).size());
         checkUnchanged("--segments-per-worker", segmentsPerWorker, spec.segmentsPerWorker());
         checkUnchanged("--replication-factor", replicationFactor, spec.replicationFactor());
+        checkUnchanged(
+                "--chunk-rows", chunkRows, requireNonNullElse(spec.chunkRows(), ChunkBoundaries.DEFAULT_CHUNK_ROWS));
         int existingCount = spec.getNodes(Role.WORKER).size();
         int requestedCount = requireNonNullElse(workerCount, existingCount);
         if (requestedCount < existingCount) {

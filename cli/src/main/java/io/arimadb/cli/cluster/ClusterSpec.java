@@ -11,9 +11,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The configuration of a local cluster, which its directory holds as JSON. */
-record ClusterSpec(int formatVersion, int replicationFactor, int segmentsPerWorker, List<NodeSpec> nodes) {
+/**
+ * The configuration of a local cluster, which its directory holds as JSON.
+ *
+ * @param chunkRows null for the default
+ */
+record ClusterSpec(
+        int formatVersion,
+        int replicationFactor,
+        int segmentsPerWorker,
+        @Nullable Integer chunkRows,
+        List<NodeSpec> nodes) {
     static final int FORMAT_VERSION = 1;
 
     private static final String FILE_NAME = "cluster.json";
@@ -48,7 +58,7 @@ record ClusterSpec(int formatVersion, int replicationFactor, int segmentsPerWork
     }
 
     ClusterSpec withNodes(List<NodeSpec> newNodes) {
-        return new ClusterSpec(formatVersion, replicationFactor, segmentsPerWorker, List.copyOf(newNodes));
+        return new ClusterSpec(formatVersion, replicationFactor, segmentsPerWorker, chunkRows, List.copyOf(newNodes));
     }
 
     List<NodeSpec> getNodes(Role role) {

@@ -3,6 +3,7 @@ package io.arimadb.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import io.arimadb.cli.Main;
 import io.arimadb.cli.server.Machine;
 import java.io.IOException;
@@ -51,13 +52,17 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
     }
 
     private List<String> getCoordinatorOptions(NodeSpec node) {
-        return List.of(
+        List<String> options = Lists.newArrayList(
                 "--index=" + node.index(),
                 "--port=" + node.sqlPort(),
                 "--raft-port=" + node.raftPort(),
                 "--raft-addresses=" + getCoordinatorAddresses(node, NodeSpec::raftPort),
                 "--replication-factor=" + cluster.replicationFactor(),
                 "--password-file=" + passwordFile);
+        if (cluster.chunkRows() != null) {
+            options.add("--chunk-rows=" + cluster.chunkRows());
+        }
+        return options;
     }
 
     private List<String> getWorkerOptions(NodeSpec node) {

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 final class OptionMessages {
     /** Matches quoted names too, so that a column that is named like an argument is skipped. */
     private static final Pattern ARGUMENT = Pattern.compile("\"[^\"]*\""
-            + "|\\b(time_from|time_to|on_duplicate|on_gap|include_mean|initial_values|chunk_rows|request_id"
+            + "|\\b(time_from|time_to|on_duplicate|on_gap|include_mean|initial_values|request_id"
             + "|(?:steps|level)(?= is ))\\b(?: => ('\\w+'(?:(?:,| or) '\\w+')*))?"
             + "|\\barima_fit\\b");
 

@@ -74,24 +74,19 @@ final class SearchOptions {
     FitOptions.InitialValues initialValues = FitOptions.DEFAULT.initialValues();
 
     @Option(
-            names = "--lagging",
-            paramLabel = "corrected|plain",
-            description = "How chunks obtain their start states (default: corrected).")
-    FitOptions.@Nullable Lagging lagging;
-
-    @Option(
-            names = "--chunk-rows",
-            paramLabel = "N",
-            description = "The most rows in a chunk (default: " + SearchRequest.DEFAULT_CHUNK_ROWS + ").")
-    @Nullable
-    Long chunkRows;
-
-    @Option(
             names = "--request-id",
             paramLabel = "TEXT",
             description = "Makes a repeated command return the first one's search.")
     @Nullable
     String requestId;
+
+    @Option(
+            names = {"--chunk-rows", "--lagging"},
+            hidden = true)
+    void refuseRemovedOption(String value) {
+        throw new InvalidInputException(
+                "--chunk-rows and --lagging were removed from this command in release 0.3.0: omit them; the chunk size is now set by --chunk-rows when the cluster is created");
+    }
 
     /** Returns the argument list of {@code arima_submit}. */
     String toSqlArguments(TableSchema schema) {
@@ -111,13 +106,12 @@ final class SearchOptions {
         addArgument.accept("on_gap", onGap);
         addArgument.accept("include_mean", includeMean);
         addArgument.accept("initial_values", initialValues);
-        addArgument.accept("lagging", lagging);
-        addArgument.accept("chunk_rows", chunkRows);
+
         addArgument.accept("request_id", requestId);
         return String.join(", ", arguments);
     }
 
-    /** Returns the request of a sequential fit, on which the options about chunks have no effect. */
+    /** Returns the request of a sequential fit. */
     SearchRequest toSequentialRequest(String owner, TableSchema schema) {
         ColumnType timeType = schema.getTimeColumn().type();
         long firstKey = timeFrom == null ? Long.MIN_VALUE : parseKey(timeFrom, timeType);
@@ -131,7 +125,6 @@ final class SearchOptions {
                         table, getValueColumn(schema).name(), new KeyRange(firstKey, lastKey), onDuplicate, onGap),
                 orders,
                 null,
-                SearchRequest.DEFAULT_CHUNK_ROWS,
                 FitOptions.DEFAULT.withIncludeMean(includeMean).withInitialValues(initialValues));
     }
 

@@ -49,7 +49,7 @@ final class SequentialSearch {
             @Nullable ArimadbException failure,
             Instant finishedAt) {}
 
-    private record Series(MemorySegment values, LocalSeries tiles, SeriesPlan plan, Estimator estimator) {}
+    private record Series(MemorySegment values, LocalSeries chunks, SeriesPlan plan, Estimator estimator) {}
 
     private final SearchRequest request;
     private final ColumnType timeType;
@@ -85,9 +85,12 @@ final class SequentialSearch {
     private Series createSeries(SortedColumn column, SeriesKey key) {
         Readings.Series series = column.readings().toSeries(key.toRowOptions(), columns);
         MemorySegment values = MemorySegment.ofArray(series.values());
-        int[] tileRowCounts = column.tiles().countRows(row -> series.keys()[(int) row], series.keys().length);
+        int[] chunkRowCounts = column.chunks().countRows(row -> series.keys()[(int) row], series.keys().length);
         return new Series(
-                values, LocalSeries.ofTiles(values, tileRowCounts), series.plan(), new Estimator(request.fitOptions()));
+                values,
+                LocalSeries.ofChunks(values, chunkRowCounts),
+                series.plan(),
+                new Estimator(request.fitOptions()));
     }
 
     private Outcome fitOrder(SortedColumn column, Order order) {
@@ -95,8 +98,8 @@ final class SequentialSearch {
             Series series =
                     seriesByKey.computeIfAbsent(request.series().resolveFor(order), key -> createSeries(column, key));
             FittedModel model = series.plan()
-                    .adjustRowCount(series.estimator().fitOrderSequentially(series.values(), series.tiles(), order));
-            RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.tiles()));
+                    .adjustRowCount(series.estimator().fitOrderSequentially(series.values(), series.chunks(), order));
+            RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.chunks()));
             return new Outcome(
                     order, new FitResult(model, scores, FittedRows.of(series.plan()), null, 1, 0), null, Instant.now());
         } catch (ArimadbException e) {

@@ -6,7 +6,7 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.series.CanonicalTiles;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -29,8 +29,8 @@ final class SeriesReader {
     private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
     private static final int COPY_HEADER_BYTES = 19;
 
-    /** The readings of a column, and the tiles of its table, whose rows with a NULL value count too. */
-    record SortedColumn(Readings readings, CanonicalTiles tiles) {}
+    /** The readings of a column, and the chunks of its table, whose rows with a NULL value count too. */
+    record SortedColumn(Readings readings, ChunkBoundaries chunks) {}
 
     private SeriesReader() {}
 
@@ -65,7 +65,7 @@ final class SeriesReader {
         Arrays.parallelSort(keys);
         return new SortedColumn(
                 new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()),
-                CanonicalTiles.of(row -> keys[(int) row], keys.length));
+                ChunkBoundaries.of(row -> keys[(int) row], keys.length, client.getChunkRows()));
     }
 
     private static int countRows(Client client, String table) throws SQLException {

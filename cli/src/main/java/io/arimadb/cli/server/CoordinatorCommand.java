@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import io.arimadb.cli.client.Addresses;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.auth.ScramVerifier;
 import io.arimadb.sql.server.SqlServer;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Option;
 @Command(name = "coordinator", description = "Runs one coordinator in the foreground.")
 public final class CoordinatorCommand implements Callable<Integer> {
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration JOIN_POLL_INTERVAL = Duration.ofMillis(100);
 
     @Mixin
     NodeOptions node;
@@ -56,6 +60,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Copies of each block; fixed when the cluster is created (default: ${DEFAULT-VALUE}).")
     int replicationFactor = 3;
+
+    @Option(
+            names = "--chunk-rows",
+            paramLabel = "N",
+            description = "The most rows in a chunk; fixed when the cluster is created (default: "
+                    + ChunkBoundaries.DEFAULT_CHUNK_ROWS + ").")
+    @Nullable
+    Integer chunkRows;
 
     @Option(names = "--port", paramLabel = "PORT", description = "For SQL clients (default: ${DEFAULT-VALUE}).")
     int sqlPort = Endpoint.DEFAULT_PORT;
@@ -101,17 +113,23 @@ public final class CoordinatorCommand implements Callable<Integer> {
             SqlServer sqlServer =
                     SqlServer.start(coordinator, new SqlServerConfig(config.bindHost(), sqlPort, config.tls()));
             String description = "coordinator " + index + " with SQL on " + new NodeAddress(config.bindHost(), sqlPort);
-            return new NodeOptions.RunningNode(description, () -> checkHealth(coordinator), () -> {
-                try (coordinator) {
-                    sqlServer.close();
-                }
-            });
+            return new NodeOptions.RunningNode(
+                    description,
+                    () -> checkHealth(coordinator),
+                    () -> {
+                        try (coordinator) {
+                            sqlServer.close();
+                        }
+                    },
+                    () -> checkChunkRows(coordinator));
         });
     }
 
     private CoordinatorConfig createConfig() throws IOException {
         List<CoordinatorConfig.Peer> peers = getPeers();
         Arguments.checkRange("--index", index, 0, peers.size() - 1);
+        int initialChunkRows = requireNonNullElse(chunkRows, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+        Arguments.checkRange("--chunk-rows", initialChunkRows, 1, ChunkLimits.MAX_ROW_COUNT);
         String password = Files.readString(passwordFile).lines().findFirst().orElse("");
         if (password.isEmpty()) {
             throw new InvalidInputException("the first line of --password-file %s is empty", passwordFile);
@@ -124,9 +142,26 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 raftPort,
                 peers,
                 replicationFactor,
+                initialChunkRows,
                 ScramVerifier.createVerifier(password),
                 Duration.ofSeconds(fitWaitTimeoutSeconds),
                 node.getTlsFiles());
+    }
+
+    /** The catalog's value is known once this coordinator has joined, and is the only one that searches use. */
+    private void checkChunkRows(Coordinator coordinator) {
+        if (chunkRows == null) {
+            return;
+        }
+        while (!coordinator.isReady()) {
+            Blocking.sleep(JOIN_POLL_INTERVAL);
+        }
+        int clusterChunkRows = coordinator.getCatalog().getLocalState().getChunkRows();
+        if (chunkRows != clusterChunkRows) {
+            throw new InvalidInputException(
+                    "--chunk-rows is %d, but was fixed at %d when the cluster was created; omit the option",
+                    chunkRows, clusterChunkRows);
+        }
     }
 
     private List<CoordinatorConfig.Peer> getPeers() {

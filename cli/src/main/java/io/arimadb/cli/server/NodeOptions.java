@@ -27,8 +27,17 @@ final class NodeOptions {
     private static final Logger LOG = LoggerFactory.getLogger("io.arimadb.Node");
     private static final Duration PARENT_POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** A started node. Closing {@code resources} stops it. */
-    record RunningNode(String description, Supplier<Health> healthCheck, AutoCloseable resources) {}
+    /**
+     * A started node. Closing {@code resources} stops it.
+     *
+     * @param optionsCheck may block, and throws if an option conflicts with the cluster's settings
+     */
+    record RunningNode(
+            String description, Supplier<Health> healthCheck, AutoCloseable resources, Runnable optionsCheck) {
+        RunningNode(String description, Supplier<Health> healthCheck, AutoCloseable resources) {
+            this(description, healthCheck, resources, () -> {});
+        }
+    }
 
     @Option(
             names = "--data-dir",
@@ -111,6 +120,7 @@ final class NodeOptions {
                 "Started {} in {} ms",
                 node.description,
                 ManagementFactory.getRuntimeMXBean().getUptime());
+        node.optionsCheck.run();
         Thread.currentThread().join();
         return 0;
     }

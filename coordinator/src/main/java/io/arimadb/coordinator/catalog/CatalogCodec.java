@@ -20,6 +20,7 @@ public final class CatalogCodec {
                 .setLogIndex(state.logIndex)
                 .setLineage(state.lineage.toMessage())
                 .setReplicationFactor(state.getReplicationFactor())
+                .setChunkRows(state.getChunkRows())
                 .setLastTransactionId(state.transactions.lastId());
         state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
         state.getWorkers().forEach(worker -> message.addWorkers(CatalogMessages.toMessage(worker)));
@@ -45,7 +46,8 @@ public final class CatalogCodec {
         StateBuilder state = new StateBuilder();
         state.logIndex = message.getLogIndex();
         state.lineage = Lineage.decodeLineage(message.getLineage());
-        state.settings = new ClusterSettings(message.getClusterId(), message.getReplicationFactor());
+        state.settings =
+                new ClusterSettings(message.getClusterId(), message.getReplicationFactor(), message.getChunkRows());
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());
         state.lastTableId = message.getLastTableId();
         state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());

@@ -19,11 +19,13 @@ public final class CatalogCommands {
     private CatalogCommands() {}
 
     /** Sets the cluster's identity and creates its first administrator. It has no effect on an existing cluster. */
-    public static CatalogCommand createCluster(String clusterId, int replicationFactor, String administratorVerifier) {
+    public static CatalogCommand createCluster(
+            String clusterId, int replicationFactor, int chunkRows, String administratorVerifier) {
         return CatalogCommand.newBuilder()
                 .setCreateCluster(CatalogCommand.CreateCluster.newBuilder()
                         .setClusterId(clusterId)
                         .setReplicationFactor(replicationFactor)
+                        .setChunkRows(chunkRows)
                         .setAdministratorVerifier(administratorVerifier))
                 .build();
     }

@@ -58,6 +58,11 @@ public final class CatalogState {
         return settings.replicationFactor();
     }
 
+    /** Returns the maximum number of rows in a chunk, which never changes. */
+    public int getChunkRows() {
+        return settings.chunkRows();
+    }
+
     public Collection<User> getUsers() {
         return users.usersByName().values();
     }

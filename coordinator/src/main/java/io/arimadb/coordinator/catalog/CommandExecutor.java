@@ -67,7 +67,8 @@ final class CommandExecutor {
 
     private void createCluster(CatalogCommand.CreateCluster command) {
         if (previous.getClusterId().isEmpty()) {
-            next.settings = new ClusterSettings(command.getClusterId(), command.getReplicationFactor());
+            next.settings =
+                    new ClusterSettings(command.getClusterId(), command.getReplicationFactor(), command.getChunkRows());
             next.users =
                     next.users.putUser(new User(User.FIRST_ADMINISTRATOR, command.getAdministratorVerifier(), true));
         }

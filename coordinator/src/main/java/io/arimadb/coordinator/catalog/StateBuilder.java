@@ -9,7 +9,7 @@ import org.pcollections.TreePMap;
 final class StateBuilder {
     long logIndex;
     Lineage lineage = Lineage.EMPTY;
-    ClusterSettings settings = new ClusterSettings("", 0);
+    ClusterSettings settings = new ClusterSettings("", 0, 0);
     PSortedMap<Integer, Session> sessions = TreePMap.empty();
     UserRegistry users = UserRegistry.EMPTY;
     WorkerRegistry workers = WorkerRegistry.EMPTY;

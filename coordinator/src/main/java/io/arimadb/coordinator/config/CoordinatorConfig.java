@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinatorId this coordinator's index in {@code peers}
  * @param rpcPort the bound port, which may differ from the advertised one; likewise {@code raftPort}
  * @param peers all 1, 3 or 5 coordinators, in the same order on each of them
- * @param replicationFactor used only when the cluster is created; likewise {@code administratorVerifier}, the SCRAM
+ * @param replicationFactor used only when the cluster is created; likewise {@code chunkRows} and {@code administratorVerifier}, the SCRAM
  *     verifier of the first administrator
  * @param fitWaitTimeout how long a fit waits for unreachable blocks or for capacity before it fails
  */
@@ -28,6 +28,7 @@ public record CoordinatorConfig(
         int raftPort,
         List<Peer> peers,
         int replicationFactor,
+        int chunkRows,
         String administratorVerifier,
         Duration fitWaitTimeout,
         @Nullable TlsFiles tls) {

@@ -64,17 +64,8 @@ final class Analysis {
                         ErrorCode.SERIALIZATION_FAILURE,
                         "table \"%s\" was replaced during the call".formatted(table.name()));
             }
-            int chunkRows = Math.toIntExact(selection.chunkRows());
             try (TableSeries series =
-                    openSeries(table, selection.series().keyRange().lastKey(), chunkRows)) {
-                // Each chunk starts its own filter, so a fixed layout makes the residuals independent of chunk_rows.
-                boolean usesResiduals = request.hasFit() && !request.hasForecast() && !request.hasBacktest();
-                if (!usesResiduals || !series.hasGaps()) {
-                    return analyzeSeries(table, series, blockReserver);
-                }
-            }
-            try (TableSeries series =
-                    openSeries(table, selection.series().keyRange().lastKey(), SearchRequest.DEFAULT_CHUNK_ROWS)) {
+                    openSeries(table, selection.series().keyRange().lastKey())) {
                 return analyzeSeries(table, series, blockReserver);
             }
         } catch (ArimadbException e) {
@@ -124,8 +115,7 @@ final class Analysis {
                 options.getHorizon().getLevel(),
                 options.getNaivePeriod());
         // The fitted range is counted again, since later writes may have changed it.
-        try (TableSeries fittedRows =
-                openSeries(table, request.getFit().getLastKey(), Math.toIntExact(selection.chunkRows()))) {
+        try (TableSeries fittedRows = openSeries(table, request.getFit().getLastKey())) {
             return backtest.run(getFit().getForecastModel(), series, fittedRows.getRowCount());
         }
     }
@@ -162,11 +152,10 @@ final class Analysis {
     }
 
     /** Opens the readings alone, without filled rows. */
-    private TableSeries openSeries(TableSnapshot table, long lastKey, int chunkRows) {
+    private TableSeries openSeries(TableSnapshot table, long lastKey) {
         SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
-        return seriesSource.open(
-                new SeriesRequest(table, key, modelGrid, chunkRows, selection.owner(), waitTimeout, _ -> {}));
+        return seriesSource.open(new SeriesRequest(table, key, modelGrid, selection.owner(), waitTimeout, _ -> {}));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

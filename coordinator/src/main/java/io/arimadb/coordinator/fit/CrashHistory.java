@@ -63,7 +63,7 @@ public final class CrashHistory {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
                     ("a coordinator crashed repeatedly while it ran search %d, which is not replayed again; its %s has"
-                                    + " the cause. If it ran out of memory, use fewer orders or a larger chunk_rows")
+                                    + " the cause. If it ran out of memory, use fewer orders or a larger heap")
                             .formatted(search.id(), LAST_REPORT_FILE_NAME));
         }
         updateFiles(() -> Files.write(runningDirectory.resolve(getKey(search)), new byte[0]));

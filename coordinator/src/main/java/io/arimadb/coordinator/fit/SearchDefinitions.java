@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.UnknownFieldSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -32,20 +33,20 @@ final class SearchDefinitions {
                 .build();
     }
 
+    /** The unknown fields of a stored definition are arguments of earlier releases, which have no effect. */
     static boolean matchesRequest(SearchDefinition definition, SearchRequest request) {
         return definition.toBuilder()
                 .clearTableId()
                 .clearTimeTypeCode()
+                .setUnknownFields(UnknownFieldSet.getDefaultInstance())
                 .build()
                 .equals(encodeRequest(request).build());
     }
 
     static SearchRequest toRequest(SearchDefinition definition) {
-        FitOptions options = new FitOptions(
-                definition.hasIncludeMean() ? definition.getIncludeMean() : null,
-                FitOptions.InitialValues.valueOf(definition.getInitialValues()),
-                FitOptions.Lagging.valueOf(definition.getLagging()),
-                definition.getSeedStates());
+        FitOptions options = CrossCheckSwitches.applyTo(FitOptions.DEFAULT
+                .withIncludeMean(definition.hasIncludeMean() ? definition.getIncludeMean() : null)
+                .withInitialValues(FitOptions.InitialValues.valueOf(definition.getInitialValues())));
         return new SearchRequest(
                 definition.getOwner(),
                 new SeriesKey(
@@ -56,7 +57,6 @@ final class SearchDefinitions {
                         definition.hasOnGap() ? OnGap.valueOf(definition.getOnGap()) : null),
                 String.join("; ", definition.getOrdersList()),
                 definition.getRequestId().isEmpty() ? null : definition.getRequestId(),
-                definition.getChunkRows(),
                 options);
     }
 
@@ -66,8 +66,7 @@ final class SearchDefinitions {
             SeriesKey key,
             Duration waitTimeout,
             Consumer<SeriesPhase> phaseListener) {
-        return new SeriesRequest(
-                table, key, null, Math.toIntExact(request.chunkRows()), request.owner(), waitTimeout, phaseListener);
+        return new SeriesRequest(table, key, null, request.owner(), waitTimeout, phaseListener);
     }
 
     private static void checkValueColumn(TableSnapshot table, String columnName) {
@@ -87,19 +86,16 @@ final class SearchDefinitions {
     }
 
     private static SearchDefinition.Builder encodeRequest(SearchRequest request) {
-        checkCount("chunk_rows", request.chunkRows(), SearchRequest.MAX_CHUNK_ROWS);
+
         FitOptions options = request.fitOptions();
         SearchDefinition.Builder definition = SearchDefinition.newBuilder()
                 .setOwner(request.owner())
                 .setTableName(request.series().tableName())
                 .setValueColumn(request.series().valueColumn())
                 .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))
-                .setChunkRows((int) request.chunkRows())
                 .setKeyRange(BlockMessages.toMessage(request.series().keyRange()))
                 .setOnDuplicate(request.series().onDuplicate().name())
-                .setInitialValues(options.initialValues().name())
-                .setLagging(options.lagging().name())
-                .setSeedStates(options.seedStates());
+                .setInitialValues(options.initialValues().name());
         if (request.requestId() != null) {
             checkCount("the length of request_id", request.requestId().length(), SearchRequest.MAX_REQUEST_ID_LENGTH);
             definition.setRequestId(request.requestId());

@@ -2,7 +2,6 @@ package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
-import io.arimadb.model.series.CanonicalTiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +15,13 @@ public record SearchRequest(
         SeriesKey series,
         String orders,
         @Nullable String requestId,
-        long chunkRows,
+
         FitOptions fitOptions) {
-    public static final int DEFAULT_CHUNK_ROWS = CanonicalTiles.MAX_ROW_COUNT;
-    public static final int MAX_CHUNK_ROWS = Integer.MAX_VALUE;
+
     public static final int MAX_REQUEST_ID_LENGTH = 256;
 
     /** Creates a request with default options. */
     public static SearchRequest of(String owner, String tableName, String valueColumn, String orders) {
-        return new SearchRequest(
-                owner, SeriesKey.of(tableName, valueColumn), orders, null, DEFAULT_CHUNK_ROWS, FitOptions.DEFAULT);
+        return new SearchRequest(owner, SeriesKey.of(tableName, valueColumn), orders, null, FitOptions.DEFAULT);
     }
 }

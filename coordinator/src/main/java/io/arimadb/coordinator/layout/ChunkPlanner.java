@@ -113,8 +113,8 @@ record ChunkPlanner(int chunkRows, KeyRange keyExtent, long storedRowCount, Func
         if (chunkRows < minimumChunkRows) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "chunk_rows %s is too small for %s rows; the minimum is %s"
-                            .formatted(chunkRows, rowCount, minimumChunkRows));
+                    "the table has %s rows, and a cluster with --chunk-rows %s fits at most %s; back it up and restore it into a cluster with --chunk-rows %s or more"
+                            .formatted(rowCount, chunkRows, (long) chunkRows * MAX_CHUNK_COUNT, minimumChunkRows));
         }
     }
 }

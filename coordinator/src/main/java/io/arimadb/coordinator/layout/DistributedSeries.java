@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.common.Memo;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassReport;
@@ -17,19 +16,17 @@ import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A series whose chunks are on the workers. Its chunks are kept until it is closed. */
 final class DistributedSeries implements TableSeries {
     private final SeriesAssembler assembler;
     private final Function<ChunkSequence, Shared> sharedFactory;
     private final Shared shared;
-    private final @Nullable CanonicalLayout canonical;
+
     private final Consumer<PassReport> reportListener;
     private final Runnable closeAction;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -37,48 +34,33 @@ final class DistributedSeries implements TableSeries {
     /** What a series has in common with the handles from {@link #observe}. */
     record Shared(PassRunner runner, PassBatcher batcher, SeriesMemory memory, int workerCount) {}
 
-    /** The same series in the default chunks, which is laid out when a fit first needs it. */
-    private record CanonicalLayout(Supplier<TableSeries> opener, Memo<TableSeries> series) {}
-
     private DistributedSeries(
             SeriesAssembler assembler,
             Function<ChunkSequence, Shared> sharedFactory,
             Shared shared,
-            @Nullable CanonicalLayout canonical,
             Consumer<PassReport> reportListener,
             Runnable closeAction) {
         this.assembler = assembler;
         this.sharedFactory = sharedFactory;
         this.shared = shared;
-        this.canonical = canonical;
+
         this.reportListener = reportListener;
         this.closeAction = closeAction;
     }
 
-    /**
-     * Returns the rows that the assembler's plan gives the estimator.
-     *
-     * @param canonicalOpener null if the assembler's chunks are the canonical tiles
-     */
+    /** Returns the rows that the assembler's plan gives the estimator. */
     static DistributedSeries create(
-            SeriesAssembler assembler,
-            Function<ChunkSequence, Shared> sharedFactory,
-            @Nullable Supplier<TableSeries> canonicalOpener,
-            Runnable closeAction) {
+            SeriesAssembler assembler, Function<ChunkSequence, Shared> sharedFactory, Runnable closeAction) {
+
         Shared shared =
                 sharedFactory.apply(assembler.createSequence(assembler.getPlan().fill()));
-        CanonicalLayout canonical = canonicalOpener == null ? null : new CanonicalLayout(canonicalOpener, new Memo<>());
-        return new DistributedSeries(assembler, sharedFactory, shared, canonical, _ -> {}, () -> {
-            closeAction.run();
-            findOpened(canonical).ifPresent(TableSeries::close);
-        });
+        return new DistributedSeries(assembler, sharedFactory, shared, _ -> {}, closeAction);
     }
 
     @Override
     public DistributedSeries observe(Consumer<PassReport> listener) {
         shared.batcher.addParticipant();
-        return new DistributedSeries(
-                assembler, sharedFactory, shared, canonical, listener, shared.batcher::removeParticipant);
+        return new DistributedSeries(assembler, sharedFactory, shared, listener, shared.batcher::removeParticipant);
     }
 
     @Override
@@ -113,11 +95,6 @@ final class DistributedSeries implements TableSeries {
     }
 
     @Override
-    public ChunkedSeries getCanonical() {
-        return canonical == null ? this : canonical.series().get(canonical.opener());
-    }
-
-    @Override
     public double[] readValues(long firstRowIndex, int count) {
         return shared.runner.readValues(firstRowIndex, count);
     }
@@ -135,8 +112,7 @@ final class DistributedSeries implements TableSeries {
 
     @Override
     public long getBytesRedistributed() {
-        return shared.runner.context().getBytesRedistributed()
-                + findOpened(canonical).map(TableSeries::getBytesRedistributed).orElse(0L);
+        return shared.runner.context().getBytesRedistributed();
     }
 
     @Override
@@ -165,14 +141,9 @@ final class DistributedSeries implements TableSeries {
         return result.results().getFirst();
     }
 
-    private static Optional<TableSeries> findOpened(@Nullable CanonicalLayout layout) {
-        return layout == null ? Optional.empty() : layout.series().getIfComputed();
-    }
-
-    /** No model is fitted to a view, so it needs no canonical tiles. */
     private DistributedSeries createView(GapFill fill) {
         return new DistributedSeries(
-                assembler, sharedFactory, sharedFactory.apply(assembler.createSequence(fill)), null, _ -> {}, () -> {});
+                assembler, sharedFactory, sharedFactory.apply(assembler.createSequence(fill)), _ -> {}, () -> {});
     }
 
     @Override

@@ -32,7 +32,7 @@ final class PlanCache {
     private static final int PAGES_PER_BLOCK = 1024;
 
     private final ChunkCluster cluster;
-    private final LoadingCache<Key, Entry> entries =
+    private final LoadingCache<Long, Entry> entriesByTableId =
             Caffeine.newBuilder().maximumSize(MAX_PLAN_COUNT).build(_ -> new Entry());
 
     PlanCache(ChunkCluster cluster) {
@@ -40,7 +40,8 @@ final class PlanCache {
     }
 
     /** Returns the intervals of {@link ChunkPlanner} for the context's snapshot. */
-    List<CountedInterval> getPlan(SeriesContext context, int chunkRows) {
+    List<CountedInterval> getPlan(SeriesContext context) {
+        int chunkRows = cluster.catalog().getLocalState().getChunkRows();
         TableSnapshot snapshot = context.getSnapshot();
         Optional<KeyRange> keyExtent =
                 snapshot.getBlocks().stream().map(BlockEntry::keyRange).reduce(KeyRange::span);
@@ -50,7 +51,7 @@ final class PlanCache {
                 || (storedRowCount <= chunkRows && snapshot.tombstones().isEmpty())) {
             return List.of(new CountedInterval(KeyRange.ALL, storedRowCount));
         }
-        Entry entry = entries.get(new Key(snapshot.id(), chunkRows));
+        Entry entry = entriesByTableId.get(snapshot.id());
         Blocking.acquire(entry.lock, 1);
         try {
             KeyRangeSet changedKeys = getChangedKeys(entry.snapshot, snapshot);
@@ -101,8 +102,6 @@ final class PlanCache {
         }
         return rowCounts;
     }
-
-    private record Key(long tableId, int chunkRows) {}
 
     private static final class Entry {
         final Semaphore lock = new Semaphore(1, true);

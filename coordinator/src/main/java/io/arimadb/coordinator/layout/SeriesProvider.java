@@ -17,7 +17,6 @@ import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
-import io.arimadb.model.series.CanonicalTiles;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkLimits;
@@ -58,7 +57,7 @@ public final class SeriesProvider implements SeriesSource {
     public TableSeries open(SeriesRequest request) {
         SeriesMemory memory = new SeriesMemory(budget, statistics, request.owner(), request.waitTimeout());
         try {
-            return openLayout(request, memory, true);
+            return openLayout(request, memory);
         } catch (RuntimeException e) {
             memory.close();
             throw e;
@@ -72,17 +71,14 @@ public final class SeriesProvider implements SeriesSource {
         statistics.close();
     }
 
-    /** A series' second layout, in canonical tiles, shares the memory of its first. */
-    private TableSeries openLayout(SeriesRequest request, SeriesMemory memory, boolean isFirst) {
+    private TableSeries openLayout(SeriesRequest request, SeriesMemory memory) {
         SeriesContext context =
                 new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
         context.startPhase(SeriesPhase.Step.PLANNING);
         List<CountedInterval> intervals = planIntervals(context, request);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
-        if (isFirst) {
-            memory.waitForAdmission(
-                    rowCount, intervals.size(), () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
-        }
+        memory.waitForAdmission(
+                rowCount, intervals.size(), () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
         memory.holdChunks(intervals.size());
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> findCapacity(rowCount));
@@ -100,14 +96,9 @@ public final class SeriesProvider implements SeriesSource {
                         return new DistributedSeries.Shared(
                                 runner, new PassBatcher(runner, passDuration), memory, workers.size());
                     },
-                    request.chunkRows() == CanonicalTiles.MAX_ROW_COUNT
-                            ? null
-                            : () -> openLayout(request.withChunkRows(CanonicalTiles.MAX_ROW_COUNT), memory, false),
                     () -> {
                         registry.releaseChunks(chunks);
-                        if (isFirst) {
-                            memory.close();
-                        }
+                        memory.close();
                     });
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);
@@ -116,15 +107,14 @@ public final class SeriesProvider implements SeriesSource {
     }
 
     private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {
-        int chunkRows = Math.min(request.chunkRows(), ChunkLimits.MAX_ROW_COUNT);
+
         KeyRange selectedKeys = new KeyRange(
                 request.rowOptions().firstKey(), request.rowOptions().lastKey());
-        List<CountedInterval> intervals = cluster
-                .getScheduler()
-                .callWithRetries(context.getRetryPolicy(), () -> plans.getPlan(context, chunkRows))
-                .stream()
-                .filter(interval -> interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
-                .toList();
+        List<CountedInterval> intervals =
+                cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> plans.getPlan(context)).stream()
+                        .filter(interval ->
+                                interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
+                        .toList();
         for (CountedInterval interval : intervals) {
             if (interval.rowCount() > ChunkLimits.MAX_ROW_COUNT) {
                 String time = request.snapshot()

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key with a resolved gap policy
  * @param modelGrid the grid of the model that will be applied to the series; null to infer one
- * @param chunkRows the maximum number of rows in a chunk
  * @param waitTimeout how long an operation may wait for workers without progress
  * @param phaseListener told what the series is doing or waiting for, from any thread
  */
@@ -21,17 +20,13 @@ public record SeriesRequest(
         TableSnapshot snapshot,
         SeriesKey key,
         @Nullable TimeGrid modelGrid,
-        int chunkRows,
+
         String owner,
         Duration waitTimeout,
         Consumer<SeriesPhase> phaseListener) {
 
     public int valueColumnIndex() {
         return snapshot.schema().getColumnIndex(key.valueColumn());
-    }
-
-    SeriesRequest withChunkRows(int rowCount) {
-        return new SeriesRequest(snapshot, key, modelGrid, rowCount, owner, waitTimeout, phaseListener);
     }
 
     public RowOptions rowOptions() {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,8 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     public InMemoryCatalog(int replicationFactor) {
         super(0);
         startSession();
-        execute(CatalogCommands.createCluster("test-cluster", replicationFactor, "verifier"));
+        execute(CatalogCommands.createCluster(
+                "test-cluster", replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS, "verifier"));
     }
 
     /** Simulates a failover: ends the epoch and restarts the leader services. */

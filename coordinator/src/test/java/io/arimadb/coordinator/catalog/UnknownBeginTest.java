@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.LoggedTransactions;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.time.Duration;
 import java.util.OptionalInt;
@@ -46,7 +47,7 @@ class UnknownBeginTest {
             super(0);
             this.appliesFailedRecord = appliesFailedRecord;
             startSession();
-            execute(CatalogCommands.createCluster("test-cluster", 1, "verifier"));
+            execute(CatalogCommands.createCluster("test-cluster", 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS, "verifier"));
         }
 
         @Override

@@ -174,16 +174,13 @@ class FitServiceTest {
                         code,
                         column,
                         () -> fits.submitSearch(SearchRequest.of(ADMINISTRATOR, "load", column, "(1,0,0)"))));
-        assertRefused(
-                ErrorCode.INVALID_PARAMETER_VALUE,
-                "chunk_rows is 0",
-                () -> fits.submitSearch(createRequestWithOptions(0)));
+
         assertThat(fits.listFits(FitFilter.ALL)).isEmpty();
     }
 
     @Test
     void repeatedRequestIdReturnsTheSameSearch() {
-        SearchRequest request = createRequestWithOptions(100);
+        SearchRequest request = createRequestWithOptions(500);
         List<Long> searchIds = TaskGroup.mapConcurrently(Collections.nCopies(8, request), fits::submitSearch);
         fixture.dropTable("load");
 
@@ -245,14 +242,13 @@ class FitServiceTest {
         await().atMost(TIMEOUT).until(() -> catalog.read().getOpenTransactions().isEmpty());
     }
 
-    private static SearchRequest createRequestWithOptions(int chunkRows) {
-        FitOptions options = new FitOptions(false, FitOptions.InitialValues.ZERO, FitOptions.Lagging.PLAIN, false);
+    private static SearchRequest createRequestWithOptions(long lastKey) {
+        FitOptions options = FitOptions.DEFAULT.withIncludeMean(false).withInitialValues(FitOptions.InitialValues.ZERO);
         return new SearchRequest(
                 ADMINISTRATOR,
-                new SeriesKey("load", "value", new KeyRange(0, 500), OnDuplicate.MAX, OnGap.INTERPOLATE),
+                new SeriesKey("load", "value", new KeyRange(0, lastKey), OnDuplicate.MAX, OnGap.INTERPOLATE),
                 "(1,0,0); (2,0,0)",
                 "request",
-                chunkRows,
                 options);
     }
 

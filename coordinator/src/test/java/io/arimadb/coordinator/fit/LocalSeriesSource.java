@@ -135,11 +135,6 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
-        public ChunkedSeries getCanonical() {
-            return rows.getCanonical();
-        }
-
-        @Override
         public double[] readValues(long firstRowIndex, int count) {
             return rows.readValues(firstRowIndex, count);
         }

@@ -4,6 +4,7 @@ import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.util.OptionalInt;
@@ -19,7 +20,8 @@ final class SimulatedCatalog extends AbstractCatalog {
         super(0);
         this.random = random;
         startSession();
-        execute(CatalogCommands.createCluster("simulation", replicationFactor, "verifier"));
+        execute(CatalogCommands.createCluster(
+                "simulation", replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS, "verifier"));
     }
 
     long getEpoch() {

@@ -17,7 +17,7 @@ import io.arimadb.model.optimizer.RowIteration;
 import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.optimizer.StartConfirmation;
-import io.arimadb.model.series.CanonicalTiles;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.start.Start;
@@ -58,10 +58,11 @@ public final class Estimator {
         return new Estimator(options).fitOrder(series, order, listener);
     }
 
-    /** Fits one order as {@link #fitOrderSequentially} does, to a whole table whose keys are consecutive from 0. */
-    public static FittedModel fitSequential(MemorySegment values, Order order, FitOptions options) {
-        int[] tileRowCounts = CanonicalTiles.countConsecutiveRows(values.byteSize() / Double.BYTES);
-        return new Estimator(options).fitOrderSequentially(values, LocalSeries.ofTiles(values, tileRowCounts), order);
+    /** Fits one order as {@link #fitOrderSequentially} does, with {@code chunkRowCounts} from {@link ChunkBoundaries}. */
+    public static FittedModel fitSequential(
+            MemorySegment values, int[] chunkRowCounts, Order order, FitOptions options) {
+
+        return new Estimator(options).fitOrderSequentially(values, LocalSeries.ofChunks(values, chunkRowCounts), order);
     }
 
     /**
@@ -71,17 +72,16 @@ public final class Estimator {
      */
     public FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         SeriesChecks.checkRowCount(series.getRowCount(), order, options.includesMean(order));
-        ChunkedSeries tiles = series.getCanonical();
-        boolean isCanonical =
-                series.equals(tiles) && options.withIncludeMean(null).equals(FitOptions.DEFAULT);
+
+        boolean isCanonical = options.withIncludeMean(null).equals(FitOptions.DEFAULT);
         return fitRows(
-                tiles, order, listener, isCanonical, passes -> new ChunkedObjective(series, order, options, passes));
+                series, order, listener, isCanonical, passes -> new ChunkedObjective(series, order, options, passes));
     }
 
     /**
      * Fits {@code values}, consecutive doubles in native byte order, with the scalar recurrence on one thread.
      *
-     * @param tiles the same values, from {@link LocalSeries#ofTiles}
+     * @param tiles the same values, from {@link LocalSeries#ofChunks}
      */
     public FittedModel fitOrderSequentially(MemorySegment values, LocalSeries tiles, Order order) {
         SeriesChecks.checkRowCount(tiles.getRowCount(), order, options.includesMean(order));

@@ -25,12 +25,6 @@ public interface ChunkedSeries {
      */
     TaskResult runTask(ChunkTask task, List<double[]> chunkInputs);
 
-    /**
-     * Returns the same values cut into {@link CanonicalTiles}, which is this series if it is cut so already. Sums over those
-     * chunks have the same bits in every process.
-     */
-    ChunkedSeries getCanonical();
-
     /** Returns the {@code count} values that start at {@code firstRowIndex}. */
     double[] readValues(long firstRowIndex, int count);
 

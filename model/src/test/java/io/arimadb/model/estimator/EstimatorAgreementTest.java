@@ -117,7 +117,10 @@ class EstimatorAgreementTest {
     void comparisonsFailWhenBoundaryStatesAreZeroed(Case testCase) {
         double[] values = testCase.values().get();
         ChunkedSeries series = LocalSeries.of(values, 7);
-        ChunkedSeries faultySeries = new InterceptedSeries(series, (task, _) -> {
+        ChunkedSeries faultySeries = new InterceptedSeries(series, (task, inputs) -> {
+            if (task.isSummary()) {
+                return series.runTask(task, inputs);
+            }
             TaskResult result = series.runTask(disableSteadyForm(task), List.of());
             return new TaskResult(
                     result.sums(),

@@ -17,11 +17,6 @@ public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, Li
     }
 
     @Override
-    public ChunkedSeries getCanonical() {
-        return delegate.getCanonical();
-    }
-
-    @Override
     public long getRowCount() {
         return delegate.getRowCount();
     }

@@ -29,7 +29,7 @@ class RowIterationTest {
     private static final Order ORDER = Order.of(2, 0, 0);
 
     private final double[] values = TestSeries.simulateArma(20_000, 1, List.of(1.49, -0.495), List.of());
-    private final ChunkedSeries tiles = LocalSeries.of(values, 1).getCanonical();
+    private final ChunkedSeries tiles = LocalSeries.of(values, 1);
     private final SummaryLevels levels = new SummaryLevels(tiles, ORDER, false);
     private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false)).findStart(tiles, ORDER);
     private final List<Precision> precisions = new ArrayList<>();

@@ -50,20 +50,22 @@ class StartingRuleTest {
                 LocalSeries.of(values, chunkCount), Order.parse(order), FitOptions.DEFAULT, FitListener.NONE);
 
         assertRelativelyClose(
-                order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
+                order,
+                chunked.coefficients(),
+                fitSequential(values, order, chunkCount).coefficients(),
+                TOLERANCE);
     }
 
     @Test
-    void startIsIndependentOfTheChunksAndOfTheOtherOrders() {
+    void startIsIndependentOfTheOtherOrders() {
         double[] values = simulateAr1(1_200_000, 1);
         Order order = Order.of(2, 2, 2);
-        ChunkedSeries usedTiles = LocalSeries.of(values, 3).getCanonical();
+        ChunkedSeries usedTiles = LocalSeries.of(values, 3);
         StartingRule usedRule = new StartingRule(FitOptions.DEFAULT);
         OrderList.parse("(3,1..2,2); (1,2,3); (0,1,1)(0,0,1)[48]")
                 .forEach(other -> usedRule.findStart(usedTiles, other));
 
-        Start alone = new StartingRule(FitOptions.DEFAULT)
-                .findStart(LocalSeries.of(values, 500).getCanonical(), order);
+        Start alone = new StartingRule(FitOptions.DEFAULT).findStart(LocalSeries.of(values, 3), order);
 
         assertThat(usedRule.findStart(usedTiles, order))
                 .usingRecursiveComparison()

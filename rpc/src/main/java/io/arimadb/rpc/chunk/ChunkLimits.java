@@ -2,7 +2,7 @@ package io.arimadb.rpc.chunk;
 
 /** Limits that the coordinator plans with and the workers apply. */
 public final class ChunkLimits {
-    /** Bounds the memory of one sort and the size of one message, whatever {@code chunk_rows} is. */
+    /** Bounds the memory of one sort and the size of one message, and so the cluster's {@code --chunk-rows}. */
     public static final int MAX_ROW_COUNT = 1 << 21;
 
     /**

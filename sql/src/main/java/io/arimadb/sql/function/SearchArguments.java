@@ -4,6 +4,7 @@ import static io.arimadb.sql.query.relation.Parameter.createOptional;
 import static io.arimadb.sql.query.relation.Parameter.createRequired;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitService;
@@ -33,6 +34,15 @@ final class SearchArguments {
             createOptional("on_duplicate", PgType.TEXT),
             createOptional("on_gap", PgType.TEXT));
 
+    /** These parameters keep their positions, so that no positional argument silently gets another meaning. */
+    private static final ImmutableMap<String, String> REMOVAL_ADVICE = ImmutableMap.of(
+            "chunk_rows",
+            "omit it; the chunk size is now set by --chunk-rows when the cluster is created",
+            "lagging",
+            "omit it",
+            "seed_states",
+            "omit it");
+
     static final ImmutableList<Parameter> SEARCH_PARAMETERS = appendRowParameters(
             SOURCE_TABLE,
             VALUE_COLUMN,
@@ -54,6 +64,13 @@ final class SearchArguments {
     }
 
     static SearchRequest createRequest(FunctionCall call, String orders) {
+        REMOVAL_ADVICE.forEach((name, advice) -> {
+            if (call.arguments().containsKey(name)) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "argument %s was removed in release 0.3.0: %s".formatted(name, advice));
+            }
+        });
         FitOptions defaults = FitOptions.DEFAULT;
         return new SearchRequest(
                 call.scope().getContext().getUser(),
@@ -65,15 +82,10 @@ final class SearchArguments {
                         call.findEnum("on_gap", OnGap.class).orElse(null)),
                 orders,
                 call.findArgument("request_id", String.class).orElse(null),
-                call.findArgument("chunk_rows", Long.class).orElse((long) SearchRequest.DEFAULT_CHUNK_ROWS),
                 defaults.withIncludeMean(
                                 call.findArgument("include_mean", Boolean.class).orElse(null))
                         .withInitialValues(call.findEnum("initial_values", FitOptions.InitialValues.class)
-                                .orElse(defaults.initialValues()))
-                        .withLagging(call.findEnum("lagging", FitOptions.Lagging.class)
-                                .orElse(defaults.lagging()))
-                        .withSeedStates(
-                                call.findArgument("seed_states", Boolean.class).orElse(defaults.seedStates())));
+                                .orElse(defaults.initialValues())));
     }
 
     private static KeyRange getKeyRange(FunctionCall call) {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.view;
 
 import com.google.common.collect.ImmutableList;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -90,7 +91,14 @@ final class ClusterViews {
                     .withColumn("commit_index", PgType.INT8, CoordinatorRow::commitIndex),
             scope -> scope.getCoordinator().getCoordinators().stream());
 
-    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
+    private static final View<CatalogState> CLUSTER = new View<>(
+            "arimadb_cluster",
+            new RowType<CatalogState>()
+                    .withColumn("replication_factor", PgType.INT4, CatalogState::getReplicationFactor)
+                    .withColumn("chunk_rows", PgType.INT4, CatalogState::getChunkRows),
+            scope -> Stream.of(scope.getCoordinator().getCatalog().read()));
+
+    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(CLUSTER, COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
 
     private record Segment(WorkerStatus worker, int index, SegmentUsage usage) {}
 

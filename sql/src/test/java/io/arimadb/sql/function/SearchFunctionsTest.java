@@ -30,7 +30,7 @@ class SearchFunctionsTest extends SqlTestBase {
     void ranksTheGeneratingOrderFirst() throws SQLException {
         assertThat(queryRows("""
                 SELECT model, status, row_count, round(ar_params[1], 1), round(ar_params[2], 1), ma_params, mean
-                FROM arima_fit('t', 'value', '(0..2,0,0)', chunk_rows => 1024, include_mean => false) ORDER BY rank LIMIT 1""")).containsExactly("(2,0,0)|complete|5000|0.5|-0.3|{}|null");
+                FROM arima_fit('t', 'value', '(0..2,0,0)',  include_mean => false) ORDER BY rank LIMIT 1""")).containsExactly("(2,0,0)|complete|5000|0.5|-0.3|{}|null");
     }
 
     @ParameterizedTest
@@ -152,7 +152,11 @@ class SearchFunctionsTest extends SqlTestBase {
             arima_wait(1, 2)                                               | 42883 | too many arguments
             arima_fit('t', NULL, '(1,0,0)')                                | 22023 | value_column of arima_fit must not be NULL
             arima_fit('t', 'value', '(1,0,0)', on_gap => 'skip')           | 22023 | on_gap must be one of
-            arima_fit('t', 'value', '(1,0,0)', chunk_rows => 'many')       | 22P02 | argument chunk_rows
+            arima_fit('t', 'value', '(1,0,0)', include_mean => 'many')     | 22P02 | argument include_mean
+            arima_fit('t', 'value', '(1,0,0)', chunk_rows => 1024)         | 22023 | --chunk-rows when the cluster is created
+            arima_fit('t', 'value', '(1,0,0)', 1024)                       | 22023 | chunk_rows was removed
+            arima_submit('t', 'value', '(1,0,0)', lagging => 'plain')      | 22023 | lagging was removed
+            arima_fit('t', 'value', '(1,0,0)', seed_states => false)       | 22023 | seed_states was removed
             arima_fit('t', 'value', '(1,0,0)', time_to => '2020-01-01')    | 22P02 | time_to must be a value of the time column
             arima_fit('t', 'value', '(1,0,0)', time_from => 9, time_to => 3) | 22023 | time_from 9 is after time_to 3
             arima_fit('t', 'demand', '(1,0,0)')                            | 42703 | demand

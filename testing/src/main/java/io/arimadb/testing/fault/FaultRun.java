@@ -30,6 +30,9 @@ public final class FaultRun {
     private static final Logger LOG = LoggerFactory.getLogger(FaultRun.class);
     private static final int REFERENCE_WORKER_COUNT = 2;
 
+    /** The largest table has up to twice as many chunks, since they are powers of two. */
+    private static final int MIN_CHUNK_COUNT = 200;
+
     private final WorkloadOptions options;
     private final FaultOptions faults;
 
@@ -44,16 +47,23 @@ public final class FaultRun {
         FaultRun run = new FaultRun(options, faults);
         History history = run.recordHistory();
         try (ProcessCluster reference = ProcessCluster.start(
-                new ClusterOptions(0, 1, REFERENCE_WORKER_COUNT, 2, null), run.new InstallationSettings())) {
+                new ClusterOptions(0, 1, REFERENCE_WORKER_COUNT, 2, null, run.getChunkRows()),
+                run.new InstallationSettings())) {
             return HistoryChecker.checkHistory(history, reference.getEndpoint(), faults.installation() == null);
         }
+    }
+
+    /** Releases before 0.3.0 have no such setting, so another installation keeps its default. */
+    private @Nullable Integer getChunkRows() {
+        return faults.installation() == null ? options.rowCount() / MIN_CHUNK_COUNT : null;
     }
 
     private History recordHistory() throws IOException, SQLException {
         try (Network network = new Network();
                 DiskHooks disks = new DiskHooks();
                 ProcessCluster cluster = ProcessCluster.start(
-                        new ClusterOptions(0, 3, faults.workerCount(), 2, FaultTarget.REPLICATION_FACTOR),
+                        new ClusterOptions(
+                                0, 3, faults.workerCount(), 2, FaultTarget.REPLICATION_FACTOR, getChunkRows()),
                         createSettings(network, disks));
                 Workload workload = new Workload(cluster.getEndpoint(), options)) {
             FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());
@@ -88,7 +98,7 @@ public final class FaultRun {
 
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
-                List<String> javaOptions = new ArrayList<>();
+                List<String> javaOptions = new ArrayList<>(super.getJavaOptions(node));
                 if (faults.kinds().contains(FaultKind.STALLED_DISK)
                         || faults.kinds().contains(FaultKind.FULL_DISK)) {
                     javaOptions.addAll(disks.getJavaOptions(node));
@@ -117,6 +127,11 @@ public final class FaultRun {
         @Override
         public String getClassPath() {
             return classPath;
+        }
+
+        @Override
+        public List<String> getJavaOptions(NodeSpec node) {
+            return List.of("-Darimadb.unseededStates=true");
         }
     }
 }

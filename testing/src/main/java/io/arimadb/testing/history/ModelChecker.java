@@ -42,7 +42,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
             Rows rows = Rows.applyChanges(changes);
             Optional<String> difference = fits.stream()
                     .filter(_ -> reference.sharesEstimator())
-                    .flatMap(fit -> compareWithSequentialFit(fit, rows).stream())
+                    .flatMap(fit -> compareWithSequentialFit(fit, rows, reference.getChunkRows()).stream())
                     .findFirst();
             if (difference.isEmpty()) {
                 difference = compareBits(reference.runSearch(rows, search.spec()));
@@ -99,7 +99,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
     }
 
     /** Returns a description of the difference. A fit may fail only where the sequential fit does. */
-    private Optional<String> compareWithSequentialFit(ObservedFit fit, Rows rows) {
+    private Optional<String> compareWithSequentialFit(ObservedFit fit, Rows rows, int chunkRows) {
         Order order = Order.parse(fit.model());
         Readings.Series series;
         FittedModel model;
@@ -108,6 +108,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
             model = series.plan()
                     .adjustRowCount(Estimator.fitSequential(
                             MemorySegment.ofArray(series.values()),
+                            rows.countChunkRows(series, chunkRows),
                             order,
                             search.spec().getFitOptions()));
         } catch (ArimadbException e) {

@@ -2,6 +2,7 @@ package io.arimadb.testing.history;
 
 import com.google.common.hash.Hashing;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.series.ChunkBoundaries;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -66,6 +67,12 @@ final class Rows {
     /** Returns the key and value, separated by a comma. */
     String formatRow(int index) {
         return keys[index] + "," + (Double.isNaN(values[index]) ? "NULL" : Double.toString(values[index]));
+    }
+
+    /** Returns the row counts of the chunks of {@code series}, which was selected from these rows. */
+    int[] countChunkRows(Readings.Series series, int chunkRows) {
+        return ChunkBoundaries.of(row -> keys[(int) row], count, chunkRows)
+                .countRows(row -> series.keys()[(int) row], series.keys().length);
     }
 
     /** Returns the rows from {@code firstKey} on, which must not be negative. */

@@ -16,24 +16,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstKey {@code time_from}, or 0 to omit it
  * @param onGap null to omit it
- * @param seeded false to start from zero coefficients and states, which takes many more passes
+ * @param seeded false to start from zero coefficients and, on a local cluster, zero states, which takes many more passes
  */
-record SearchSpec(
-        String orders,
-        int chunkRows,
-        long firstKey,
-        @Nullable OnGap onGap,
-        boolean seeded) {
+record SearchSpec(String orders, long firstKey, @Nullable OnGap onGap, boolean seeded) {
+
     String formatSubmission(String table, String requestId) {
-        return "SELECT * FROM arima_submit('%s', 'value', '%s', request_id => '%s', chunk_rows => %d%s%s%s)"
+        return "SELECT * FROM arima_submit('%s', 'value', '%s', request_id => '%s'%s%s%s)"
                 .formatted(
                         table,
                         orders,
                         requestId,
-                        chunkRows,
                         onGap == null ? "" : ", on_gap => '" + Ascii.toLowerCase(onGap.name()) + "'",
                         firstKey == 0 ? "" : ", time_from => " + firstKey,
-                        seeded ? "" : ", initial_values => 'zero', seed_states => false");
+                        seeded ? "" : ", initial_values => 'zero'");
     }
 
     /** Returns whether the passes of {@code fit} also read rows that bridge gaps, which its row count omits. */

@@ -64,11 +64,9 @@ public final class WorkloadTable {
         lockedKeys.remove(Range.closedOpen(change.firstKey(), change.getEndKey()));
     }
 
-    /** Uses only two chunk sizes, so that most searches find chunks of an earlier snapshot. */
     SearchSpec createSearch(RandomGenerator random) {
         return new SearchSpec(
                 ORDER_LISTS.get(random.nextInt(ORDER_LISTS.size())),
-                initialRowCount / (random.nextInt(3) == 0 ? 200 : 16),
                 random.nextInt(6) == 0 ? random.nextInt(initialRowCount / 4) : 0,
                 switch (random.nextInt(5)) {
                     case 0 -> OnGap.INTERPOLATE;

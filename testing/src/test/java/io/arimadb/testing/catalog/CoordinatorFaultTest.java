@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Injects coordinator faults into real processes, and checks through SQL that no commit or fit is lost or changed. */
 class CoordinatorFaultTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
-    private static final String SEARCH_ARGUMENTS = "'value', '(1..2,0,1)', chunk_rows => 1024";
+    private static final String SEARCH_ARGUMENTS = "'value', '(1..2,0,1)'";
 
     private static ProcessCluster cluster;
 

@@ -36,8 +36,7 @@ import org.junit.jupiter.api.Test;
 /** Rolls back the catalog of real processes while the worker keeps running with the later blocks and chunks. */
 class RecoveryTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
-    private static final String FIT_QUERY =
-            "SELECT mean, log_likelihood FROM arima_fit('%s', 'value', '(1,0,0)', chunk_rows => 1024)";
+    private static final String FIT_QUERY = "SELECT mean, log_likelihood FROM arima_fit('%s', 'value', '(1,0,0)')";
 
     private ProcessCluster cluster;
 

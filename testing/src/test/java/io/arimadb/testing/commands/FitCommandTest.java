@@ -58,7 +58,7 @@ class FitCommandTest {
     void sequentialFitMatchesDistributedFit() throws IOException {
         String command = FIT
                 + "--orders (1,0..1,0..1) --on-duplicate mean --on-gap interpolate --time-from 2024-01-02 --time-to 2024-03-01T12:00+02 --include-mean --json";
-        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command + " --chunk-rows 200 --lagging corrected"));
+        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command));
         List<JsonObject> sequential = Arimadb.parseRows(runCommand(command + " --sequential"));
 
         assertThat(distributed.getFirst().get("ar_params").getAsDouble()).isCloseTo(0.7, within(0.06));

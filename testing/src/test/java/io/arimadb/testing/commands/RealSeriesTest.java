@@ -36,7 +36,7 @@ class RealSeriesTest {
         assertThat(queryText("\\copy victoria FROM '" + file + "' csv header")).isEqualTo("COPY 52608");
         String command = "fit --table victoria --value-column demand --orders (0..3,1,0..2) --json";
 
-        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command + " --chunk-rows 1024"));
+        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command));
         List<JsonObject> sequential = Arimadb.parseRows(runCommand(command + " --sequential"));
 
         assertThat(distributed).hasSize(12).zipSatisfy(sequential, (fit, reference) -> {
@@ -57,7 +57,7 @@ class RealSeriesTest {
                 + " --time-from 2014-01-06T00:00+11 --time-to 2014-03-30T23:30+11"
                 + " --orders (1,1,0)(0,1,1)[48](4,1,0)[336];(2,0,1)(1,0,1)[48](0,1,1)[336];(0,0,0)(11,1,0)[336]";
 
-        for (String option : List.of(" --chunk-rows 1024", " --sequential")) {
+        for (String option : List.of("", " --sequential")) {
             List<JsonObject> fits = Arimadb.parseRows(runCommand(command + option));
 
             assertThat(fits).map(fit -> fit.get("rank").toString()).containsExactly("2", "1", "null");
@@ -74,7 +74,7 @@ class RealSeriesTest {
         runCommand("load --table " + table, getFile(table)).checkSuccess();
 
         String fitId = queryText("""
-                SELECT fit_id FROM arima_fit('%1$s', '%2$s', '(2,0,1)(1,0,1)[48](0,1,1)[336]', chunk_rows => 1024,
+                SELECT fit_id FROM arima_fit('%1$s', '%2$s', '(2,0,1)(1,0,1)[48](0,1,1)[336]',
                     time_to => (SELECT "%4$s" FROM %1$s ORDER BY 1 DESC OFFSET %3$s LIMIT 1))""".formatted(table, column, 48 * dayCount, timeColumn));
 
         String backtest = " FROM arima_backtest(%s, 48, %s)".formatted(fitId, dayCount);
@@ -85,7 +85,7 @@ class RealSeriesTest {
     @Test
     void clockChangesFailByDefaultAndFitWithRowOptions() throws IOException {
         runCommand("load --table AEP_hourly", getFile("AEP_hourly")).checkSuccess();
-        String fit = " FROM arima_fit('AEP_hourly', 'AEP_MW', '(2,0,0)(0,1,1)[24]', chunk_rows => 4096";
+        String fit = " FROM arima_fit('AEP_hourly', 'AEP_MW', '(2,0,0)(0,1,1)[24]'";
 
         assertThat(runPsql("SELECT count(*) FROM AEP_hourly").stderr()).contains("did you mean \"AEP_hourly\"?");
         assertThat(queryText("SELECT error" + fit + ")"))

@@ -56,12 +56,6 @@ final class FaultySeries implements ChunkedSeries {
         return new TaskResult(sums, result.chunkOutputs());
     }
 
-    /** The fault reaches the summary too. */
-    @Override
-    public ChunkedSeries getCanonical() {
-        return this;
-    }
-
     @Override
     public long getRowCount() {
         return series.getRowCount();

@@ -39,7 +39,7 @@ class HistoryCheckerTest {
     private static final Interval FIRST_READ = new Interval(70, 80);
     private static final Interval SECOND_READ = new Interval(90, 100);
 
-    private SearchSpec spec = new SearchSpec("(2,1,1)", 100, 0, OnGap.IGNORE, false);
+    private SearchSpec spec = new SearchSpec("(2,1,1)", 0, OnGap.IGNORE, false);
     private boolean sharesEstimator = true;
     private final Change load =
             new WorkloadTable(TABLE, 4000, new SplittableRandom(1)).createInitialChange(new SplittableRandom(2));
@@ -89,7 +89,7 @@ class HistoryCheckerTest {
     @CsvSource({"3997, true", "3999, true", "4001, true", "3900, false", "4001, false"})
     void detectsPassThatMiscountsBridgedRows(int wrongRowCount, boolean isSameVersion) {
         sharesEstimator = isSameVersion;
-        spec = new SearchSpec(spec.orders(), spec.chunkRows(), 0, null, false);
+        spec = new SearchSpec(spec.orders(), 0, null, false);
         Change deletion =
                 new Change(2, Change.Kind.DELETE, 500, ImmutableDoubleArray.of(Double.NaN, Double.NaN, Double.NaN));
         addWrite(BEFORE_SUBMISSION, deletion, Outcome.ACKNOWLEDGED);
@@ -253,6 +253,11 @@ class HistoryCheckerTest {
             @Override
             public List<ObservedFit> runSearch(Rows rows, SearchSpec searchSpec) {
                 return List.of(fitRows(rows, MergeFault.NONE));
+            }
+
+            @Override
+            public int getChunkRows() {
+                return 128;
             }
 
             @Override

@@ -12,43 +12,13 @@ import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** One worker and a coordinator with heaps of 256 MiB run searches whose states, chunk by chunk, would not fit. */
 class FitMemoryTest {
-    private static ProcessCluster cluster;
-
-    @BeforeAll
-    static void startCluster() throws SQLException {
-        cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null), new TestLaunchSettings() {
-            @Override
-            public List<String> getJavaOptions(NodeSpec node) {
-                return List.of("-Xmx256m");
-            }
-        });
-        try (SearchSession session = openSession()) {
-            session.execute("SELECT * FROM arima_generate('%s', 100000, ar => ARRAY[0.5], shuffle => true)");
-        }
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
-    }
-
-    @AfterEach
-    void checkProcesses() {
-        assertThat(cluster.getCoordinators()).allMatch(ProcessNode::isRunning);
-        assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
-    }
-
     @Test
-    void concurrentDoubleSeasonalSearchesFinish() {
-        List<List<Fit>> searches = TaskGroup.mapConcurrently(
-                Collections.nCopies(3, "(1,0,0..1)(0,0,1)[48](0,1,1)[336]"), orders -> runSearch(orders, 32));
+    void concurrentDoubleSeasonalSearchesFinish() throws SQLException {
+        List<List<Fit>> searches = runSearches(32, Collections.nCopies(3, "(1,0,0..1)(0,0,1)[48](0,1,1)[336]"));
 
         assertThat(searches.getFirst()).hasSize(2).allMatch(fit -> fit.error() == null);
         for (List<Fit> fits : searches) {
@@ -59,27 +29,46 @@ class FitMemoryTest {
     }
 
     @Test
-    void chunksShorterThanTheStateFinish() {
-        Fit fit = runSearch("(1,0,1)(0,1,1)[336]", 8).getFirst();
+    void chunksShorterThanTheStateFinish() throws SQLException {
+        Fit fit = runSearches(8, List.of("(1,0,1)(0,1,1)[336]")).getFirst().getFirst();
 
         assertThat(fit.error()).isNull();
         assertThat(fit.chunkCount()).isEqualTo(12_500);
     }
 
     @Test
-    void layoutBeyondTheBudgetIsRefused() {
-        assertThat(runSearch("(1,0,1)", 1).getFirst().error()).contains("needs 98 MiB", "memory budget of 12");
+    void layoutBeyondTheBudgetIsRefused() throws SQLException {
+        assertThat(runSearches(1, List.of("(1,0,1)")).getFirst().getFirst().error())
+                .contains("needs 98 MiB", "memory budget of 12");
     }
 
-    private static List<Fit> runSearch(String orders, int chunkRows) {
-        try (SearchSession session = openSession()) {
-            return session.runSearch(orders, "chunk_rows => " + chunkRows);
+    /** Runs the searches concurrently on a new cluster, whose processes must survive them. */
+    private static List<List<Fit>> runSearches(int chunkRows, List<String> orderLists) throws SQLException {
+        TestLaunchSettings settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                return List.of("-Xmx256m");
+            }
+        };
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, chunkRows), settings);
+                SearchSession session = openSession(cluster)) {
+            session.execute("SELECT * FROM arima_generate('%s', 100000, ar => ARRAY[0.5], shuffle => true)");
+            List<List<Fit>> searches = TaskGroup.mapConcurrently(orderLists, orders -> runSearch(cluster, orders));
+            assertThat(cluster.getCoordinators()).allMatch(ProcessNode::isRunning);
+            assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
+            return searches;
+        }
+    }
+
+    private static List<Fit> runSearch(ProcessCluster cluster, String orders) {
+        try (SearchSession session = openSession(cluster)) {
+            return session.runSearch(orders);
         } catch (SQLException e) {
             throw new AssertionError(e);
         }
     }
 
-    private static SearchSession openSession() throws SQLException {
+    private static SearchSession openSession(ProcessCluster cluster) throws SQLException {
         return new SearchSession(cluster.connect(), "readings");
     }
 }

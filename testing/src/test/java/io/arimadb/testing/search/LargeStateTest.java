@@ -25,16 +25,16 @@ class LargeStateTest {
     @Test
     void groupsThatSpanWorkersGiveTheBitsOfOneProcess() throws IOException, SQLException {
         Readings readings = SearchSession.generateReadings(CHUNK_COUNT * CHUNK_ROW_COUNT);
-        try (var session = new SearchSession(ProcessCluster.getShared().connect(), "large_states")) {
+        try (var cluster = ProcessCluster.start(1, 3, CHUNK_ROW_COUNT);
+                var session = new SearchSession(cluster.connect(), "large_states")) {
             session.loadShuffled(readings, 1);
 
-            List<Fit> fits = session.runSearch(
-                    "(1,1,1)(0,1,1)[336]; (1,1,1)(0,0,1)[168]; (1,1,1)", "chunk_rows => " + CHUNK_ROW_COUNT);
+            List<Fit> fits = session.runSearch("(1,1,1)(0,1,1)[336]; (1,1,1)(0,0,1)[168]; (1,1,1)");
 
             assertThat(fits).hasSize(3);
             LocalSeries series = LocalSeries.of(readings.values(), CHUNK_COUNT);
             for (Fit fit : fits) {
-                fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
+                fit.assertMatchesSequentialFit(readings.values(), CHUNK_ROW_COUNT, FitOptions.DEFAULT);
                 assertThat(fit.chunkCount()).isEqualTo(CHUNK_COUNT);
                 FittedModel local =
                         Estimator.fit(series, Order.parse(fit.model()), FitOptions.DEFAULT, FitListener.NONE);

@@ -51,17 +51,21 @@ class MissingReadingsTest {
         Readings.Series fitted = select(readings, lastKey, OnGap.BRIDGE);
         Order order = Order.of(1, 1, 1);
         FittedModel model = fitted.plan()
-                .adjustRowCount(
-                        Estimator.fitSequential(MemorySegment.ofArray(fitted.values()), order, FitOptions.DEFAULT));
+                .adjustRowCount(Estimator.fitSequential(
+                        MemorySegment.ofArray(fitted.values()),
+                        SearchSession.countChunkRows(readings, fitted, chunkRows),
+                        order,
+                        FitOptions.DEFAULT));
         TimedSeries early = new LocalTimedSeries(select(readings, lastKey, OnGap.IGNORE), 1);
         TimedSeries all = LocalTimedSeries.of(readings, SeriesColumns.INTEGER_KEYS, 1);
-        try (var session = openSession("missing_" + chunkRows)) {
+        try (var cluster = ProcessCluster.start(1, 2, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
 
             Result fit = query(
                     session,
-                    "SELECT fit_id, row_count, log_likelihood FROM arima_fit('%s', 'value', '(1,1,1)', chunk_rows => "
-                            + chunkRows + ", time_to => " + lastKey + ")");
+                    "SELECT fit_id, row_count, log_likelihood FROM arima_fit('%s', 'value', '(1,1,1)', time_to => "
+                            + lastKey + ")");
             String fitId = fit.values.getFirst();
 
             assertThat(fit.warnings).containsOnlyOnce(fitted.plan().warning());

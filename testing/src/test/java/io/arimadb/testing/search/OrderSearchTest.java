@@ -31,19 +31,18 @@ class OrderSearchTest {
     @CsvSource({"20000, 1048576, 1", "28000, 4096, 7", "25600, 64, 400", "16000, 8, 2000", "60, 1, 60"})
     void searchMatchesTheSequentialFit(int rowCount, int chunkRows, int expectedChunkCount) throws Exception {
         Readings readings = SearchSession.generateReadings(rowCount);
-        try (var session = openSession("search_chunks_" + expectedChunkCount)) {
+        try (var cluster = ProcessCluster.start(1, 3, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
-            assertThat(session.runSearch(TWELVE_ORDERS, "chunk_rows => " + chunkRows))
-                    .hasSize(12)
-                    .allSatisfy(fit -> {
-                        fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
-                        assertThat(fit.chunkCount()).isEqualTo(expectedChunkCount);
-                        assertThat(fit.bytesRedistributed()).isPositive();
-                    });
-            Fit second = session.runSearch("(1,1,1)", "chunk_rows => " + chunkRows, "initial_values => 'zero'")
-                    .getFirst();
+            assertThat(session.runSearch(TWELVE_ORDERS)).hasSize(12).allSatisfy(fit -> {
+                fit.assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
+                assertThat(fit.chunkCount()).isEqualTo(expectedChunkCount);
+                assertThat(fit.bytesRedistributed()).isPositive();
+            });
+            Fit second =
+                    session.runSearch("(1,1,1)", "initial_values => 'zero'").getFirst();
             second.assertMatchesSequentialFit(
-                    readings.values(), FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
+                    readings.values(), chunkRows, FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
             assertThat(second.bytesRedistributed()).isZero();
         }
     }
@@ -58,20 +57,14 @@ class OrderSearchTest {
             shared.loadShuffled(readings, 1);
             Callable<Long> search = () -> {
                 try (var session = openSession(shared.table())) {
-                    return session.runSearch("(1,1,1)", "chunk_rows => 4096")
-                            .getFirst()
-                            .bytesRedistributed();
+                    return session.runSearch("(1,1,1)").getFirst().bytesRedistributed();
                 }
             };
             long totalBytes = executor.invokeAll(Collections.nCopies(40, search)).stream()
                     .mapToLong(Future::resultNow)
                     .sum();
             assertThat(totalBytes)
-                    .isCloseTo(
-                            alone.runSearch("(1,1,1)", "chunk_rows => 4096")
-                                    .getFirst()
-                                    .bytesRedistributed(),
-                            withinPercentage(10));
+                    .isCloseTo(alone.runSearch("(1,1,1)").getFirst().bytesRedistributed(), withinPercentage(10));
         }
     }
 
@@ -80,31 +73,27 @@ class OrderSearchTest {
         Readings readings = SearchSession.generateReadings(100_000);
         try (var session = openSession("search_incremental")) {
             session.loadShuffled(readings, 1);
-            // The table is one canonical tile. A default search builds that, so that the others count only their own
-            // chunks.
-            session.runSearch("(2,1,2)", "chunk_rows => 1048576");
-            long coldBytes =
-                    session.runSearch("(2,1,2)", "chunk_rows => 256").getFirst().bytesRedistributed();
+
+            long coldBytes = session.runSearch("(2,1,2)").getFirst().bytesRedistributed();
             // The corrected row ends a chunk, so the next chunk's history changes too.
             double[] values = Arrays.copyOf(readings.values(), 100_001);
             values[51_199] += 20;
             values[100_000] = values[99_999];
             session.execute("BEGIN; DELETE FROM %s WHERE ts = 51199; INSERT INTO %s VALUES (51199, " + values[51_199]
                     + "), (100000, " + values[100_000] + "), (100001, NULL); COMMIT");
-            session.runSearch("(2,1,2)", "chunk_rows => 1048576");
 
-            Fit fit = session.runSearch("(2,1,2)", "chunk_rows => 256").getFirst();
+            Fit fit = session.runSearch("(2,1,2)").getFirst();
 
-            fit.assertMatchesSequentialFit(values, FitOptions.DEFAULT);
+            fit.assertMatchesSequentialFit(values, ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
             assertThat(fit.bytesRedistributed()).isBetween(1L, coldBytes / 100);
 
-            // With no default search in between, one search rebuilds both its own chunks and the canonical tile.
+            // A second correction starts from the chunks and summaries that the first left.
             values[25_599] -= 20;
             session.execute("BEGIN; DELETE FROM %s WHERE ts = 25599; INSERT INTO %s VALUES (25599, " + values[25_599]
                     + "); COMMIT");
-            session.runSearch("(2,1,2)", "chunk_rows => 256")
+            session.runSearch("(2,1,2)")
                     .getFirst()
-                    .assertMatchesSequentialFit(values, FitOptions.DEFAULT);
+                    .assertMatchesSequentialFit(values, ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
         }
     }
 
@@ -118,17 +107,20 @@ class OrderSearchTest {
             readings.keys()[i] = readings.keys()[i - 1] + 10L * (random.nextInt(10) == 0 ? random.nextInt(8) : 1);
         }
         Readings.Series expected = readings.toSeries(new RowOptions(-3333, 25_555, onDuplicate, onGap), Long::toString);
-        try (var session = openSession("search_options_" + chunkRows)) {
+        try (var cluster = ProcessCluster.start(1, 2, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
             List<Fit> fits = session.runSearch(
                     "(1,1,1); (1,1,1)(0,0,1)[12]",
-                    "chunk_rows => " + chunkRows,
                     "time_from => -3333, time_to => 25555",
                     "on_duplicate => '%s', on_gap => '%s'"
                             .formatted(onDuplicate, onGap)
                             .toLowerCase(Locale.ROOT));
             assertThat(fits).hasSize(2).allSatisfy(fit -> {
-                fit.assertMatchesSequentialFit(expected.values(), FitOptions.DEFAULT);
+                fit.assertMatchesSequentialFit(
+                        expected.values(),
+                        SearchSession.countChunkRows(readings, expected, chunkRows),
+                        FitOptions.DEFAULT);
                 assertThat(fit.gapCount()).isEqualTo(expected.gapCount()).isPositive();
             });
         }
@@ -156,7 +148,7 @@ class OrderSearchTest {
     }
 
     private static String getError(SearchSession session) throws SQLException {
-        return session.runSearch("(1,0,1)", "chunk_rows => 8").getFirst().error();
+        return session.runSearch("(1,0,1)").getFirst().error();
     }
 
     private static SearchSession openSession(String table) throws SQLException {

@@ -1,5 +1,6 @@
 package io.arimadb.testing.search;
 
+import static io.arimadb.testing.ProcessCluster.CHUNK_ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -64,7 +65,7 @@ class SearchRecoveryTest {
                 return List.of(node.role() == Role.WORKER ? "--memory-budget=100K" : "--fit-wait-timeout=5");
             }
         };
-        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null), settings);
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, CHUNK_ROWS), settings);
                 var session = new SearchSession(cluster.connect(), "series")) {
             session.loadShuffled(READINGS, 3);
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
@@ -84,7 +85,7 @@ class SearchRecoveryTest {
                 return List.of("-Darimadb.treeMergeWorkerCount=2", "-Darimadb.twoStageWorkerCount=2");
             }
         };
-        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 6, 1, null), settings);
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 6, 1, null, CHUNK_ROWS), settings);
                 var session = new SearchSession(cluster.connect(), "series")) {
             session.loadShuffled(READINGS, 4);
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
@@ -95,7 +96,7 @@ class SearchRecoveryTest {
     }
 
     private static List<List<Double>> runSearch(SearchSession session) throws SQLException {
-        List<Fit> fits = session.runSearch("(0..2,1,1); (1,2,1)", "chunk_rows => 2048");
+        List<Fit> fits = session.runSearch("(0..2,1,1); (1,2,1)");
         assertThat(fits).extracting(Fit::error).containsOnlyNulls();
         return Lists.transform(fits, Fit::estimates);
     }

@@ -11,6 +11,7 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.series.ChunkBoundaries;
 import java.io.IOException;
 import java.io.StringReader;
 import java.lang.foreign.MemorySegment;
@@ -35,11 +36,19 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
             long gapCount,
             int chunkCount,
             long bytesRedistributed) {
-        void assertMatchesSequentialFit(double[] values, FitOptions options) {
+        /** For a series that has all rows of its table, at consecutive keys from 0. */
+        void assertMatchesSequentialFit(double[] values, int chunkRows, FitOptions options) {
+            assertMatchesSequentialFit(values, ChunkBoundaries.countConsecutiveRows(values.length, chunkRows), options);
+        }
+
+        void assertMatchesSequentialFit(double[] values, int[] chunkRowCounts, FitOptions options) {
             assertThat(error).as(model).isNull();
             assertThat(rowCount).isEqualTo(values.length);
             FittedModel reference = Estimator.fitSequential(
-                    MemorySegment.ofArray(values), OrderList.parse(model).getFirst(), options);
+                    MemorySegment.ofArray(values),
+                    chunkRowCounts,
+                    OrderList.parse(model).getFirst(),
+                    options);
             double[] expected =
                     Doubles.concat(reference.getArCoefficients(0), reference.getMaCoefficients(0), new double[] {
                         reference.getLogLikelihood()
@@ -51,6 +60,12 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
                         .isCloseTo(expected[i], withinPercentage(1e-4));
             }
         }
+    }
+
+    /** Returns the row counts of the chunks of {@code series}, which was selected from all rows of {@code table}. */
+    static int[] countChunkRows(Readings table, Readings.Series series, int chunkRows) {
+        return ChunkBoundaries.of(row -> table.keys()[(int) row], table.count(), chunkRows)
+                .countRows(row -> series.keys()[(int) row], series.keys().length);
     }
 
     static Readings generateReadings(int rowCount) {

@@ -236,7 +236,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             executeInSession(
                     0,
                     CatalogCommands.createCluster(
-                            UUID.randomUUID().toString(), config.replicationFactor(), config.administratorVerifier()));
+                            UUID.randomUUID().toString(),
+                            config.replicationFactor(),
+                            config.chunkRows(),
+                            config.administratorVerifier()));
         }
         LOGGER.info(
                 "Joined cluster {} at log index {}",

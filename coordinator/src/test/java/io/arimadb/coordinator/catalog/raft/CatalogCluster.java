@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
@@ -73,7 +74,17 @@ final class CatalogCluster implements AutoCloseable {
                     .toList();
             catalogs[id] = RaftCatalog.start(
                     new CoordinatorConfig(
-                            getDataDirectory(id), id, HOST, 0, ports[id], peers, 3, "verifier", TIMEOUT, null),
+                            getDataDirectory(id),
+                            id,
+                            HOST,
+                            0,
+                            ports[id],
+                            peers,
+                            3,
+                            ChunkBoundaries.DEFAULT_CHUNK_ROWS,
+                            "verifier",
+                            TIMEOUT,
+                            null),
                     TIMEOUT);
         }
     }

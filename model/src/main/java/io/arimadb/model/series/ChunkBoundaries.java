@@ -5,32 +5,32 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
 /**
- * The chunks of the default layout: the key space, halved until each interval holds at most {@link #MAX_ROW_COUNT} rows
- * or one key. A fit chooses its start on them whatever its own chunks are, and so does the sequential fit.
+ * The chunks of a table: the key space, halved until each interval holds at most the cluster's {@code chunkRows} rows or one
+ * key. The sequential fit derives them from the keys, to choose the same start as the cluster.
  */
-public final class CanonicalTiles {
-    public static final int MAX_ROW_COUNT = 1 << 20;
+public final class ChunkBoundaries {
+    public static final int DEFAULT_CHUNK_ROWS = 1 << 20;
 
     /** The last key of each interval that has rows, ascending. */
     private final long[] lastKeys;
 
-    private CanonicalTiles(long[] lastKeys) {
+    private ChunkBoundaries(long[] lastKeys) {
         this.lastKeys = lastKeys;
     }
 
     /** {@code keys} maps a row index to its key, in ascending order, for all rows of a table. */
-    public static CanonicalTiles of(LongUnaryOperator keys, long rowCount) {
+    public static ChunkBoundaries of(LongUnaryOperator keys, long rowCount, int chunkRows) {
         LongStream.Builder lastKeys = LongStream.builder();
-        addIntervals(keys, 0, rowCount, Long.MIN_VALUE, Long.MAX_VALUE, lastKeys);
-        return new CanonicalTiles(lastKeys.build().toArray());
+        addIntervals(keys, 0, rowCount, Long.MIN_VALUE, Long.MAX_VALUE, chunkRows, lastKeys);
+        return new ChunkBoundaries(lastKeys.build().toArray());
     }
 
-    /** Returns the row counts of the tiles of a series that has all rows of its table, at consecutive keys from 0. */
-    public static int[] countConsecutiveRows(long rowCount) {
-        return of(LongUnaryOperator.identity(), rowCount).countRows(LongUnaryOperator.identity(), rowCount);
+    /** Returns the row counts of the chunks of a series that has all rows of its table, at consecutive keys from 0. */
+    public static int[] countConsecutiveRows(long rowCount, int chunkRows) {
+        return of(LongUnaryOperator.identity(), rowCount, chunkRows).countRows(LongUnaryOperator.identity(), rowCount);
     }
 
-    /** Returns the row counts of the non-empty tiles of a series of this table, whose keys are {@code keys}. */
+    /** Returns the row counts of the non-empty chunks of a series of this table, whose keys are {@code keys}. */
     public int[] countRows(LongUnaryOperator keys, long rowCount) {
         ImmutableIntArray.Builder rowCounts = ImmutableIntArray.builder();
         long start = 0;
@@ -45,12 +45,18 @@ public final class CanonicalTiles {
     }
 
     private static void addIntervals(
-            LongUnaryOperator keys, long start, long end, long firstKey, long lastKey, LongStream.Builder lastKeys) {
-        if (end - start > MAX_ROW_COUNT && firstKey != lastKey) {
+            LongUnaryOperator keys,
+            long start,
+            long end,
+            long firstKey,
+            long lastKey,
+            int chunkRows,
+            LongStream.Builder lastKeys) {
+        if (end - start > chunkRows && firstKey != lastKey) {
             long middleKey = firstKey + ((lastKey - firstKey) >>> 1);
             long middle = findFirstAbove(keys, start, end, middleKey);
-            addIntervals(keys, start, middle, firstKey, middleKey, lastKeys);
-            addIntervals(keys, middle, end, middleKey + 1, lastKey, lastKeys);
+            addIntervals(keys, start, middle, firstKey, middleKey, chunkRows, lastKeys);
+            addIntervals(keys, middle, end, middleKey + 1, lastKey, chunkRows, lastKeys);
         } else if (end > start) {
             lastKeys.add(lastKey);
         }

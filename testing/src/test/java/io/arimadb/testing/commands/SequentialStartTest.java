@@ -1,0 +1,51 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.testing.ProcessCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SequentialStartTest {
+    private static final String FIT = "fit --table sequential_start --value-column value --json --time-from 5"
+            + " --on-gap interpolate --orders (2,1,2);(1,1,1);(1,1,0)(0,0,1)[48]";
+
+    /** These orders take no step on the rows, so their coefficients are their start. */
+    @Test
+    void startHasTheSameBitsOnTheClusterAndSequentially() throws IOException, SQLException {
+        try (ProcessCluster cluster = ProcessCluster.start(1, 3, 8192);
+                Connection connection = cluster.connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "SELECT * FROM arima_generate('sequential_start', 2300000, ar => ARRAY[0.5, -0.3], d => 1,"
+                            + " ma => ARRAY[0.4, 0.2], shuffle => true)");
+            // A gap spans a boundary. The NULL values make the table, but not the series, split a chunk.
+            statement.execute("DELETE FROM sequential_start WHERE ts BETWEEN 1048570 AND 1048577");
+            statement.execute(
+                    "INSERT INTO sequential_start SELECT ts, NULL FROM generate_series(1500000, 1500009) g(ts)");
+            fitCoefficients(cluster, "");
+            // The summaries of the unchanged chunks are cached by now. The next chunk's products include the replaced
+            // row.
+            statement.execute("DELETE FROM sequential_start WHERE ts = 1048560");
+            statement.execute("INSERT INTO sequential_start VALUES (1048560, 0)");
+
+            List<String> sequential = fitCoefficients(cluster, " --sequential");
+
+            assertThat(sequential).hasSize(3);
+            assertThat(fitCoefficients(cluster, "")).isEqualTo(sequential);
+        }
+    }
+
+    private static List<String> fitCoefficients(ProcessCluster cluster, String options) throws IOException {
+        return Arimadb.parseRows(Arimadb.runCommand(cluster.getClientEnvironment(), FIT + options)).stream()
+                .map(row -> {
+                    assertThat(row.get("iteration_count").getAsInt()).isZero();
+                    return row.get("ar_params") + " " + row.get("ma_params");
+                })
+                .toList();
+    }
+}
