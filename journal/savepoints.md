@@ -31,3 +31,11 @@ Appends commute, so they need no check for conflicts. Two things cannot honour t
 - Searches and forecasts read the newest rows and models through their own path.
 
 SERIALIZABLE would need a record of what each transaction read. No client needs it to connect, so it is refused.
+
+## A fetch that fails
+
+A cursor from before a savepoint survives its own error. It was first marked as failed only if reading a row threw. That
+missed a cancellation between two rows and an error while sending one, after which the next FETCH skipped the consumed
+rows. Now a fetch is unfinished until its end has been read, and a cursor with an unfinished fetch fails with 55000,
+whatever the cause. That also covers a FETCH that an Execute message's row limit suspends before its last row, where
+PostgreSQL, which materializes the FETCH, would continue after the unread rows.

@@ -1,5 +1,6 @@
 package io.arimadb.sql.session;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -19,8 +20,13 @@ public final class Portal {
     private @Nullable Result result;
     private boolean isExhausted;
 
-    /** A portal from before a savepoint outlives its own error, after which its rows would seem to end. */
+    private boolean hasCurrentRow;
+
+    /** A portal from before a savepoint outlives the failure of its statement. */
     private boolean isFailed;
+
+    /** The fetch whose end has not been read. After an error, the rows that it has consumed are lost. */
+    private @Nullable LimitedCursor unfinishedFetch;
 
     public Portal(PreparedStatement prepared, List<@Nullable Object> parameters, BitSet binaryColumns) {
         this.prepared = prepared;
@@ -50,25 +56,51 @@ public final class Portal {
         return prepared.statement();
     }
 
-    /** Runs the statement on the first call. The result has the next {@code maxRowCount} rows and need not be closed. */
-    Result fetchResult(long maxRowCount) {
-        if (isFailed) {
-            throw new ArimadbException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has failed and cannot be run");
-        }
+    /** Runs the statement, unless it has run. */
+    @CanIgnoreReturnValue
+    Result startStatement() {
         if (result == null) {
+            isFailed = true;
             result = prepared.plan().action().apply(parameters);
-        } else if (result.rows() == null) {
-            throw new ArimadbException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been executed");
+            isFailed = false;
         }
-        return result.rows() == null
-                ? result
-                : new Result(result.commandTag(), new LimitedCursor(result.rows(), maxRowCount));
+        return result;
+    }
+
+    /**
+     * Runs the statement on the first call. The result has the next {@code maxRowCount} rows and need not be closed, but
+     * the portal fails unless all of them are read.
+     */
+    Result fetchResult(long maxRowCount) {
+        checkRunnable(!isFailed && unfinishedFetch == null, "its previous fetch failed or was not read to its end");
+        checkRunnable(!isCompletedCommand(), "it has already been executed");
+        if (maxRowCount == 0 && hasCurrentRow) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "FETCH 0, which repeats the current row, is not supported; cursors are forward-only");
+        }
+        Result started = startStatement();
+        if (started.rows() == null) {
+            return started;
+        }
+        unfinishedFetch = new LimitedCursor(started.rows(), maxRowCount);
+        return new Result(started.commandTag(), unfinishedFetch);
+    }
+
+    private static void checkRunnable(boolean isRunnable, String reason) {
+        if (!isRunnable) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal or cursor cannot be run: " + reason);
+        }
     }
 
     /** Releases the query's resources. */
     void close() {
+        isFailed |= !isExhausted;
+        closeRows();
+    }
+
+    private void closeRows() {
         if (!isExhausted && result != null && result.rows() != null) {
             isExhausted = true;
             result.rows().close();
@@ -87,16 +119,28 @@ public final class Portal {
         @Override
         public boolean next() {
             Blocking.checkInterrupted();
-            if (isExhausted || remainingRowCount-- <= 0) {
+            if (remainingRowCount == 0) {
+                finishFetch();
                 return false;
             }
-            isFailed = true;
-            boolean hasRow = source.next();
-            isFailed = false;
-            if (!hasRow) {
-                Portal.this.close();
+            checkRunnable(!isFailed, "it has been closed");
+            hasCurrentRow = !isExhausted && source.next();
+            remainingRowCount = hasCurrentRow ? remainingRowCount - 1 : 0;
+            if (!hasCurrentRow) {
+                closeRows();
+                finishFetch();
             }
-            return !isExhausted;
+            return hasCurrentRow;
+        }
+
+        private void finishFetch() {
+            if (equals(unfinishedFetch)) {
+                unfinishedFetch = null;
+            }
+            // The row limit of an Execute message can suspend a FETCH statement right after its last row.
+            if (source instanceof LimitedCursor fetch && fetch.remainingRowCount == 0) {
+                fetch.finishFetch();
+            }
         }
 
         @Override

@@ -101,7 +101,7 @@ record SessionCommands(Session session, Settings settings) {
             }
             Portal portal = new Portal(prepared, parameters, new BitSet());
             session.getPortals().put(declare.name(), portal, prepared.byteCount());
-            var _ = portal.fetchResult(0); // Takes the cursor's snapshot now.
+            portal.startStatement(); // Takes the cursor's snapshot now.
             return Result.ofTag("DECLARE CURSOR");
         });
     }

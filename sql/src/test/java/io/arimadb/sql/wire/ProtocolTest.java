@@ -21,6 +21,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProtocolTest extends SqlTestBase {
     private static final short ZERO = 0;
@@ -65,6 +67,36 @@ class ProtocolTest extends SqlTestBase {
                         SYNC))
                 .containsExactly("1", "t", "T", "2", "D", "D", "s", "D", "C:SELECT 1", "C:SELECT 0", "Z:I");
         assertThat(client.exchangeMessages(EXECUTE, SYNC)).containsExactly("E:34000", "Z:I");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT * FROM generate_series(1, 10000000000) | 57014",
+                "FETCH ALL FROM c | 57014",
+                "DROP TABLE t | 42P01"
+            })
+    void doesNotResumeAPortalAfterItsError(String sql, String expectedSqlState) throws IOException {
+        byte[] executeNamed = encodeMessage('E', "p", 0);
+        runQuery("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000)");
+        client.exchangeMessages(encodeParse(sql), encodeMessage('B', "p", "", ZERO, ZERO, ZERO), SYNC);
+        runQuery("SAVEPOINT a; SET statement_timeout = 300");
+
+        assertThat(client.exchangeMessages(executeNamed, SYNC)).endsWith("E:" + expectedSqlState, "Z:E");
+        runQuery("ROLLBACK TO a");
+        assertThat(client.exchangeMessages(encodeMessage('E', "p", 1), SYNC)).containsExactly("E:55000", "Z:E");
+    }
+
+    @Test
+    void failsASuspendedFetchOfAClosedCursor() throws IOException {
+        byte[] executeOneRow = encodeMessage('E', "p", 1);
+        runQuery("BEGIN; DECLARE c CURSOR FOR VALUES (1), (2), (3)");
+        client.exchangeMessages(
+                encodeParse("FETCH ALL FROM c"), encodeMessage('B', "p", "", ZERO, ZERO, ZERO), executeOneRow, SYNC);
+        runQuery("CLOSE c");
+
+        assertThat(client.exchangeMessages(executeOneRow, SYNC)).containsExactly("E:55000", "Z:E");
     }
 
     @Test
