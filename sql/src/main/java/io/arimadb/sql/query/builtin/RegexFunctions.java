@@ -16,33 +16,32 @@ final class RegexFunctions {
     private RegexFunctions() {}
 
     public static boolean hasMatch(String text, String pattern, String flags) {
-        return Regex.of(pattern, flags).hasMatch(text);
+        return Regex.ofNonGlobal(pattern, flags).hasMatch(text);
     }
 
     /** Returns the groups of the first match, or the whole match if the pattern has none. */
     public static @Nullable List<@Nullable String> findGroups(String text, String pattern, String flags) {
-        List<MatchResult> matches = Regex.of(pattern, flags).findMatches(text, 1);
+        Regex regex = Regex.ofNonGlobal(pattern, flags);
+        List<MatchResult> matches = regex.findMatches(text, 1);
         if (matches.isEmpty()) {
             return null;
         }
-        MatchResult match = matches.getFirst();
-        List<@Nullable String> groups = new ArrayList<>();
-        for (int group = Math.min(1, match.groupCount()); group <= match.groupCount(); group++) {
-            groups.add(match.group(group));
-        }
-        return groups;
+        List<@Nullable String> groups = regex.getGroups(text, matches.getFirst());
+        return groups.size() == 1 ? groups : groups.subList(1, groups.size());
     }
 
     public static String replaceMatches(String text, String pattern, String replacement, String flags) {
         StringBuilder result = new StringBuilder();
         int position = 0;
-        for (MatchResult match :
-                Regex.of(pattern, flags).findMatches(text, flags.contains("g") ? Integer.MAX_VALUE : 1)) {
+        Regex regex = Regex.of(pattern, flags);
+        boolean hasReference = REFERENCE.matcher(replacement).find();
+        for (MatchResult match : regex.findMatches(text, flags.contains("g") ? Integer.MAX_VALUE : 1)) {
             result.append(text, position, match.start());
+            List<@Nullable String> groups = hasReference ? regex.getGroups(text, match) : List.of();
             Matcher reference = REFERENCE.matcher(replacement);
             while (reference.find()) {
                 reference.appendReplacement(
-                        result, Matcher.quoteReplacement(resolveReference(reference.group(1), match)));
+                        result, Matcher.quoteReplacement(resolveReference(reference.group(1), groups)));
                 SqlLimits.checkLimit(
                         "the length of a regexp_replace result", result.length(), SqlLimits.MAX_MESSAGE_BYTES);
             }
@@ -53,19 +52,19 @@ final class RegexFunctions {
         return result.append(text, position, text.length()).toString();
     }
 
-    private static String resolveReference(String name, MatchResult match) {
+    private static String resolveReference(String name, List<@Nullable String> groups) {
         if (name.equals("\\")) {
             return name;
         }
         int group = name.equals("&") ? 0 : Integer.parseInt(name);
-        return group > match.groupCount() ? "" : Strings.nullToEmpty(match.group(group));
+        return group >= groups.size() ? "" : Strings.nullToEmpty(groups.get(group));
     }
 
     /** An empty match at either end of the text, or right after another match, does not split. */
     public static List<String> splitAtMatches(String text, String pattern, String flags) {
         List<String> parts = new ArrayList<>();
         int position = 0;
-        for (MatchResult match : Regex.of(pattern, flags).findMatches(text, Integer.MAX_VALUE)) {
+        for (MatchResult match : Regex.ofNonGlobal(pattern, flags).findMatches(text, Integer.MAX_VALUE)) {
             if (match.start() < text.length() && match.end() > position) {
                 parts.add(text.substring(position, match.start()));
                 position = match.end();

@@ -1,0 +1,111 @@
+package io.arimadb.sql.query.builtin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.query.builtin.RegexNode.Greed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses a valid Java pattern without back references into {@link RegexNode}s. */
+final class RegexParser {
+    /** Bounds the recursion and the total length of the nodes' sources. */
+    private static final int MAX_PART_COUNT = 200;
+
+    private static final Pattern GROUP_START = Pattern.compile("\\((?:\\?(?::|<?[=!]))?");
+    private static final Pattern ATOM =
+            Pattern.compile("\\[(?:\\\\.|[^]])*+]|\\\\(?:x..|u....|c.|.)|[^(|)]", Pattern.DOTALL);
+    private static final Pattern QUANTIFIER =
+            Pattern.compile("(?:(?<symbol>[*+?])|\\{(?<min>\\d++)(?<comma>,(?<max>\\d++)?)?})(?<lazy>\\?)?");
+    private static final Pattern BAR = Pattern.compile("\\|");
+
+    private final String source;
+    private final int flags;
+    private int position;
+    private int partCount;
+    private int groupCount;
+
+    private RegexParser(String source, int flags) {
+        this.source = source;
+        this.flags = flags;
+    }
+
+    static RegexNode parsePattern(Pattern pattern) {
+        return new RegexParser(pattern.pattern(), pattern.flags()).readAlternatives();
+    }
+
+    private RegexNode readAlternatives() {
+        List<RegexNode> branches = new ArrayList<>();
+        do {
+            branches.add(readBranch());
+        } while (acceptToken(BAR) != null);
+        return branches.size() == 1 ? branches.getFirst() : RegexNode.createAlternation(branches, flags);
+    }
+
+    /** The leading atoms without groups and of one greed are one part, whose whole length is chosen first. */
+    private RegexNode readBranch() {
+        SqlLimits.checkLimit("the number of groups and branches of a regular expression", ++partCount, MAX_PART_COUNT);
+        RegexNode prefix = createLeaf("");
+        while (position < source.length() && source.charAt(position) != '|' && source.charAt(position) != ')') {
+            RegexNode atom = readQuantifier(readAtom());
+            if (!prefix.canMerge(atom)) {
+                return prefix.appendNode(atom.appendNode(readBranch()));
+            }
+            prefix = prefix.appendNode(atom);
+        }
+        return prefix;
+    }
+
+    private RegexNode readAtom() {
+        int start = position;
+        if (acceptToken(ATOM) != null) {
+            return createLeaf(source.substring(start, position));
+        }
+        String opening = requireNonNull(acceptToken(GROUP_START)).group();
+        int number = opening.equals("(") ? ++groupCount : 0;
+        int outerGroupCount = groupCount;
+        RegexNode content = readAlternatives();
+        position++;
+        return switch (opening) {
+            case "(" -> content.captureGroup(number);
+            case "(?:" -> content;
+            default -> {
+                Regex.checkSupported(groupCount == outerGroupCount, "a group inside a lookahead or lookbehind");
+                yield createLeaf(source.substring(start, position));
+            }
+        };
+    }
+
+    private RegexNode readQuantifier(RegexNode atom) {
+        Matcher quantifier = acceptToken(QUANTIFIER);
+        if (quantifier == null) {
+            return atom;
+        }
+        Greed greed = quantifier.group("lazy") == null ? Greed.LONGEST : Greed.SHORTEST;
+        String symbol = quantifier.group("symbol");
+        if (symbol != null) {
+            return atom.repeatNode(symbol.equals("+") ? 1 : 0, symbol.equals("?") ? 1 : Integer.MAX_VALUE, greed);
+        }
+        int minCount = Integer.parseInt(quantifier.group("min"));
+        String maxCount = quantifier.group("max");
+        return quantifier.group("comma") == null
+                ? atom.repeatNode(minCount, minCount, Greed.NONE)
+                : atom.repeatNode(minCount, maxCount == null ? Integer.MAX_VALUE : Integer.parseInt(maxCount), greed);
+    }
+
+    private RegexNode createLeaf(String text) {
+        return new RegexNode(text, flags, Greed.NONE, false, null);
+    }
+
+    private @Nullable Matcher acceptToken(Pattern token) {
+        Matcher matcher = token.matcher(source).region(position, source.length());
+        if (!matcher.lookingAt()) {
+            return null;
+        }
+        position = matcher.end();
+        return matcher;
+    }
+}
