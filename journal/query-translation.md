@@ -82,3 +82,41 @@ converts all three operands to one type. Two guesses were wrong there:
   03:00, so `KeySet` searches each side of the clock change, and a scan takes several ranges.
 - `IN` is not a disjunction of `=`. PostgreSQL converts the whole list to one type first. The test had only lists of one
   value, and the history checker found DELETE removing rows that SELECT did not return.
+
+## Percentiles
+
+DuckDB interpolates as `low * (1 - w) + high * w`, which between equal values is not that value. On vic_elec, 5,218 readings
+exceeded their day's 90th percentile instead of 5,137. Its discrete rank also rounds differently. The differential test
+had missed the first, since it compares doubles with a tolerance; its percentiles are now compared as text.
+
+| Option | 1e7 doubles, DuckDB alone | Result |
+|---|---|---|
+| DuckDB's `quantile_cont` | 0.5 s | Wrong last digit |
+| Two calls of `quantile_disc` for the neighbours | Not built | The fraction must be constant, but the neighbours' ranks depend on the count |
+| The list passed to Java | Not built | Boxes every value on a small heap |
+| A sorted list in DuckDB; Java computes ranks and interpolates | 2.0 to 3.0 s | Chosen. It also takes a fraction that is not constant |
+
+The sort has a price. On a table of 3e6 rows, alternating four runs each on a loaded machine, one percentile took 0.9 to
+3.0 s instead of 0.5 to 1.2 s, and 62,500 groups took 1.1 to 1.3 s instead of 0.6 to 0.8 s. In 1 GiB, 2e7 values fit and
+2.5e7 do not, whereas 3.3e7 did. A selection on DuckDB's unsorted list in native memory would recover both: building that
+list of 3e7 values took 0.45 s. It was not built, as it needs a second calling convention for Java functions.
+
+## Parameters
+
+A `numeric` is exact only where its scale is known at compile time, so `$1 + $2` was a double. One wide scale for all
+parameters would print wrong trailing zeros and overflow in products. A statement is instead compiled again when the
+scales of its values differ from those of its last execution. Statements without such parameters are unaffected.
+
+## Groups of regular expressions
+
+Java keeps the first division of a match that it finds, and PostgreSQL gives each part in turn its longest or shortest
+text. Refusing every pattern that might be ambiguous would have refused most that have an alternative. `RegexNode` divides
+the match instead, with Java's matcher on regions. Patterns of greedy single-character quantifiers skip that, since their
+first division is also the longest in every part. Of 2,000 random patterns, on 8 texts each, version 0.2.0 refused 1,190
+and differed from PostgreSQL 15 on 53. Now none is refused and none differs.
+
+## Settings
+
+Refusing a `search_path` without `public` was the first plan, but postgres_fdw sets it to `pg_catalog`. So a statement
+records whether it names a table without a schema, and each execution checks that against the path.
+`extra_float_digits` below 1 is refused: it would have to reach every formatter, and none of the tested drivers sends it.

@@ -18,6 +18,7 @@ import io.arimadb.sql.query.process.RemoteDatabase;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries with DuckDB, in child processes, as their parser and last stage. DuckDB stores no rows and fits no models. */
@@ -54,7 +55,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         QueryPlan plan = permanentPlans.getIfPresent(text);
         if (plan == null) {
             try (StatementScope scope = new StatementScope(coordinator, context)) {
-                plan = compilePlan(sql, parameterTypes, scope);
+                plan = compilePlan(sql, parameterTypes, Map.of(), scope);
             }
             if (plan.isPermanent()) {
                 permanentPlans.put(text, plan);
@@ -68,7 +69,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
         processes.close();
     }
 
-    private QueryPlan compilePlan(String sql, List<PgType> parameterTypes, StatementScope scope) {
+    private QueryPlan compilePlan(
+            String sql, List<PgType> parameterTypes, Map<Integer, Integer> scalesByParameter, StatementScope scope) {
         QueryContext context = scope.getContext();
         long treeBytes = sql.length() <= MAX_UNRESERVED_CHARS
                 ? 0
@@ -78,13 +80,19 @@ public final class DuckDbQueryEngine implements QueryEngine {
                 "planning a query",
                 Math.min(treeBytes, budget.getMaxShareBytes() / 4),
                 SqlLimits.MEMORY_TIMEOUT)) {
-            return new QueryPlan(sql, parameterTypes, new RemoteDatabase(processes, budget, context, false), scope);
+            return new QueryPlan(
+                    sql,
+                    parameterTypes,
+                    scalesByParameter,
+                    new RemoteDatabase(processes, budget, context, false),
+                    scope);
         }
     }
 
     private final class PlannedQuery implements PreparedQuery {
         private final String sql;
         private QueryPlan plan;
+        private Map<Integer, Integer> compiledScales = Map.of();
 
         PlannedQuery(String sql, QueryPlan plan) {
             this.sql = sql;
@@ -105,8 +113,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
         public RowCursor execute(List<@Nullable Object> parameters, QueryContext context) {
             StatementScope scope = new StatementScope(coordinator, context);
             try {
-                if (!plan.isCurrent(scope)) {
-                    recompilePlan(scope);
+                Map<Integer, Integer> scales = plan.findParameterScales(parameters);
+                if (!plan.isCurrent(scope) || !scales.equals(compiledScales)) {
+                    recompilePlan(scales, scope);
                 }
                 return new ScopedCursor(
                         plan.execute(
@@ -118,12 +127,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
             }
         }
 
-        private void recompilePlan(StatementScope scope) {
-            QueryPlan newPlan = compilePlan(sql, getParameterTypes(), scope);
+        private void recompilePlan(Map<Integer, Integer> scales, StatementScope scope) {
+            QueryPlan newPlan = compilePlan(sql, getParameterTypes(), scales, scope);
             if (!newPlan.getColumns().equals(getColumns())) {
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
             }
             plan = newPlan;
+            compiledScales = scales;
         }
     }
 

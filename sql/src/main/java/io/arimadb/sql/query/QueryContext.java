@@ -22,6 +22,9 @@ public interface QueryContext {
         return false;
     }
 
+    /** Throws unless the search path lets {@code relationName}, which has no schema, refer to a table or view. */
+    default void checkUnqualifiedName(String relationName) {}
+
     /** Returns the run-time parameters that SHOW ALL lists, by name. */
     Map<String, String> getSettings();
 

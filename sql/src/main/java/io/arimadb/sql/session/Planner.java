@@ -26,6 +26,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         CopyCommands copies = new CopyCommands(engine, session, channel, backend.copyExecutor(), backend.budget());
         return switch (statement) {
             case Statement.Query query -> planQuery(query, declaredTypes);
+            case Statement.Unqualified unqualified -> planUnqualified(unqualified, declaredTypes);
             case Statement.SessionStatement command ->
                 new SessionCommands(session, settings).planCommand(command, declaredTypes);
             case Statement.CreateTable create -> Plan.ofCommand(() -> tables.createTable(create));
@@ -46,6 +47,15 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
                 Plan.ofCommand(() -> createBackupCommands().receiveBackup());
             case Statement.UserStatement change -> Plan.ofCommand(() -> changeUser(change));
         };
+    }
+
+    /** The search path can change between the executions of a prepared statement. */
+    private Plan planUnqualified(Statement.Unqualified statement, List<PgType> declaredTypes) {
+        Plan plan = planStatement(statement.command(), declaredTypes);
+        return new Plan(plan.parameterTypes(), plan.columns(), parameters -> {
+            session.checkUnqualifiedName(statement.tableName());
+            return plan.action().apply(parameters);
+        });
     }
 
     private Plan planQuery(Statement.Query statement, List<PgType> declaredTypes) {

@@ -12,8 +12,8 @@ import java.util.List;
 final class Savepoints {
     private static final int MAX_SAVEPOINT_COUNT = 10_000;
 
-    /** {@code restoreActions} undo the later changes to the session's own state. */
-    private record Savepoint(String name, List<Runnable> restoreActions) {}
+    /** {@code restoreActions} undo the later changes to the session's own state; {@code releaseAction} follows RELEASE. */
+    private record Savepoint(String name, List<Runnable> restoreActions, Runnable releaseAction) {}
 
     private final Transaction transaction;
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -26,14 +26,15 @@ final class Savepoints {
         return savepoints.isEmpty();
     }
 
-    void addSavepoint(String name, List<Runnable> restoreActions) {
+    void addSavepoint(String name, List<Runnable> restoreActions, Runnable releaseAction) {
         SqlLimits.checkLimit("the number of savepoints", savepoints.size() + 1L, MAX_SAVEPOINT_COUNT);
         transaction.addSavepoint();
-        savepoints.add(new Savepoint(name, restoreActions));
+        savepoints.add(new Savepoint(name, restoreActions, releaseAction));
     }
 
     void releaseSavepoint(String name) {
         int index = getIndex(name);
+        savepoints.get(index).releaseAction().run();
         savepoints.subList(index, savepoints.size()).clear();
         transaction.releaseSavepoint(index);
     }

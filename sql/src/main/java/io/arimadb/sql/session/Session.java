@@ -121,7 +121,7 @@ public final class Session implements QueryContext, AutoCloseable {
             throw new ConnectionException(new ArimadbException(
                     ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" was dropped".formatted(user)));
         }
-        if (portal.getStatement() instanceof Statement.WriteStatement && settings.isReadOnly()) {
+        if (portal.getStatement().isWrite() && settings.isReadOnly()) {
             throw new ArimadbException(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
         transactionStartTime = getTransactionStartTime();
@@ -168,7 +168,12 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     void addSavepoint(String name) {
-        getSavepoints().addSavepoint(name, List.of(portals.createRestoreAction(), settings.createRestoreAction()));
+        String readOnly = settings.getValue(Setting.TRANSACTION_READ_ONLY);
+        getSavepoints()
+                .addSavepoint(
+                        name,
+                        List.of(portals.createRestoreAction(), settings.createRestoreAction()),
+                        () -> settings.setValue(Setting.TRANSACTION_READ_ONLY, readOnly, /* local= */ true));
     }
 
     void releaseSavepoint(String name) {
@@ -178,6 +183,10 @@ public final class Session implements QueryContext, AutoCloseable {
     void rollBackToSavepoint(String name) {
         getSavepoints().rollBackToSavepoint(name);
         status = TransactionStatus.IN_BLOCK;
+    }
+
+    private boolean hasSavepoint() {
+        return savepoints != null && !savepoints.isEmpty();
     }
 
     private Savepoints getSavepoints() {
@@ -193,7 +202,12 @@ public final class Session implements QueryContext, AutoCloseable {
 
     void applySetting(Statement.SetSetting set) {
         boolean wasRepeatableRead = settings.isRepeatableRead();
+        boolean wasReadOnly = settings.isReadOnly();
         settings.setValue(Setting.getByName(set.name()), set.value(), set.local());
+        if (wasReadOnly && !settings.isReadOnly() && (isIsolationFixed || hasSavepoint())) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION, "read-write mode must be set before any query or savepoint");
+        }
         if (settings.isRepeatableRead() != wasRepeatableRead && (isIsolationFixed || savepoints != null)) {
             throw new ArimadbException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION, "the isolation level must be set before any query or savepoint");
@@ -227,7 +241,7 @@ public final class Session implements QueryContext, AutoCloseable {
         if (status == TransactionStatus.IN_BLOCK) {
             status = TransactionStatus.FAILED;
         }
-        if (savepoints == null || savepoints.isEmpty()) {
+        if (!hasSavepoint()) {
             endTransaction(false);
         }
     }
@@ -274,6 +288,16 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public boolean isRepeatableRead() {
         return settings.isRepeatableRead();
+    }
+
+    @Override
+    public void checkUnqualifiedName(String relationName) {
+        if (!settings.isPublicSchemaSearched()) {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_TABLE,
+                    "relation \"%s\" does not exist in search_path %s; all tables are in schema \"public\""
+                            .formatted(relationName, settings.getValue(Setting.SEARCH_PATH)));
+        }
     }
 
     @Override

@@ -20,19 +20,19 @@ enum Setting {
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SettingValues::normalizeIsolation),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "1h", SettingValues::normalizeDuration),
+    SEARCH_PATH("search_path", "\"$user\", public", SettingValues::normalizeSearchPath),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),
     TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", SettingValues::normalizeIsolation),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", SettingValues::normalizeBoolean),
 
-    // Drivers and pg_dump set these; they have no effect.
+    // Drivers and pg_dump set these; no value that is accepted changes a result.
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", SettingValues::normalizeBoolean),
-    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues::normalizeFloatDigits),
     LOCK_TIMEOUT("lock_timeout", "0", SettingValues::normalizeDuration),
     ROW_SECURITY("row_security", "on", SettingValues::normalizeBoolean),
-    SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
-    SYNCHRONOUS_COMMIT("synchronous_commit", "on", UnaryOperator.identity()),
-    XML_OPTION("xmloption", "content", UnaryOperator.identity()),
+    SYNCHRONOUS_COMMIT("synchronous_commit", "on", SettingValues::normalizeSynchronousCommit),
+    XML_OPTION("xmloption", "content", SettingValues.allowChoices("content", "document")),
 
     // These have one possible value.
     BYTEA_OUTPUT("bytea_output", "hex"),
@@ -97,10 +97,15 @@ enum Setting {
         try {
             return normalizer.apply(value);
         } catch (ArimadbException e) {
+            boolean isUnsupported = e.getCode() == ErrorCode.FEATURE_NOT_SUPPORTED;
             throw new ArimadbException(
-                    ErrorCode.INVALID_PARAMETER_VALUE,
-                    "invalid value %s for parameter \"%s\": %s"
-                            .formatted(TextValues.quoteForMessage(value), sqlName, e.getMessage()),
+                    isUnsupported ? e.getCode() : ErrorCode.INVALID_PARAMETER_VALUE,
+                    "%s value %s for parameter \"%s\": %s"
+                            .formatted(
+                                    isUnsupported ? "unsupported" : "invalid",
+                                    TextValues.quoteForMessage(value),
+                                    sqlName,
+                                    e.getMessage()),
                     e);
         }
     }

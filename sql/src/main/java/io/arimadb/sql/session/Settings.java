@@ -33,8 +33,9 @@ public final class Settings {
 
     String getValue(Setting setting) {
         String sessionValue = switch (setting) {
-            case TRANSACTION_READ_ONLY -> getValue(Setting.DEFAULT_TRANSACTION_READ_ONLY);
             // A new default applies from the next transaction.
+            case TRANSACTION_READ_ONLY ->
+                committedValues.getOrDefault(Setting.DEFAULT_TRANSACTION_READ_ONLY, setting.getDefaultValue());
             case TRANSACTION_ISOLATION ->
                 committedValues.getOrDefault(Setting.DEFAULT_TRANSACTION_ISOLATION, setting.getDefaultValue());
             default -> committedValues.getOrDefault(setting, setting.getDefaultValue());
@@ -92,6 +93,10 @@ public final class Settings {
 
     boolean isRepeatableRead() {
         return getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
+    }
+
+    boolean isPublicSchemaSearched() {
+        return SettingValues.parseSearchPath(getValue(Setting.SEARCH_PATH)).contains("public");
     }
 
     boolean isReadOnly() {

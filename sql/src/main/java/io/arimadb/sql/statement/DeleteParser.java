@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 final class DeleteParser {
     private static final int MAX_NESTING_DEPTH = 100;
     private static final ImmutableSet<String> TERMINATOR_WORDS =
-            ImmutableSet.of("and", "or", "between", "in", "returning");
+            ImmutableSet.of("and", "or", "between", "in", "returning", "is", "isnull", "notnull", "not");
 
     private final TokenCursor cursor;
     private final String qualifier;
@@ -36,6 +36,7 @@ final class DeleteParser {
             throw TokenCursor.createUnsupportedError("DELETE ... USING");
         }
         Condition condition = cursor.acceptWords("where") ? parser.readDisjunction(0) : new Condition.And(List.of());
+        parser.checkEndOfPredicate();
         return new Statement.Delete(tableName, condition, parser.expressions.getComputedQuery());
     }
 
@@ -56,6 +57,7 @@ final class DeleteParser {
     private Condition readPredicate(int depth) {
         if (cursor.acceptSymbol("(")) {
             Condition condition = readDisjunction(depth + 1);
+            checkEndOfPredicate();
             cursor.expectSymbol(")");
             return condition;
         }
@@ -114,7 +116,17 @@ final class DeleteParser {
         return ComparisonOperator.findBySymbol(cursor.readToken().value()).orElseThrow();
     }
 
+    /** A predicate cannot be the operand of another, as in {@code ts > 0 IS FALSE}. */
+    private void checkEndOfPredicate() {
+        if (isTerminator(cursor.peekToken()) && !cursor.isAtAnyWord("returning")) {
+            throw createConditionError();
+        }
+    }
+
     private Expression readBound() {
+        if (cursor.isAtAnyWord("not", "any", "all", "some", "symmetric", "asymmetric")) {
+            throw createConditionError();
+        }
         return expressions.parseExpression(cursor.readUntil(DeleteParser::isTerminator));
     }
 

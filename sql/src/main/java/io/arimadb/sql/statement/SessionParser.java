@@ -1,8 +1,10 @@
 package io.arimadb.sql.statement;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.arimadb.sql.statement.Statement.NoOperation;
 import io.arimadb.sql.statement.Statement.SetSetting;
+import io.arimadb.sql.token.SqlQuoting;
 import io.arimadb.sql.token.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,8 +86,14 @@ final class SessionParser {
         String name = readSettingName(cursor);
         cursor.checkSyntax(cursor.acceptWords("to") || cursor.acceptSymbol("=") || hasSpecialSyntax);
         boolean isDefault = cursor.acceptWords("default") || (hasSpecialSyntax && cursor.acceptWords("local"));
-        return new SetSetting(
-                name, isDefault ? null : String.join(", ", cursor.readList(cursor::readOptionValue)), local);
+        if (isDefault) {
+            return new SetSetting(name, null, local);
+        }
+        List<String> values = cursor.readList(cursor::readOptionValue);
+        if (name.equals("search_path")) {
+            values = Lists.transform(values, SqlQuoting::quoteIdentifier);
+        }
+        return new SetSetting(name, String.join(", ", values), local);
     }
 
     static Statement parseReset(TokenCursor cursor) {

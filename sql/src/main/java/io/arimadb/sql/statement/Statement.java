@@ -8,6 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. An empty list of column names means all columns. */
 public sealed interface Statement {
+    default boolean isWrite() {
+        return this instanceof WriteStatement;
+    }
+
+    /** A command that names the table {@code tableName} without a schema, and so depends on the search path. */
+    record Unqualified(String tableName, Statement command) implements Statement {
+        @Override
+        public boolean isWrite() {
+            return command.isWrite();
+        }
+    }
+
     /** A statement that reads or changes only the state of its session. */
     sealed interface SessionStatement extends Statement {}
 

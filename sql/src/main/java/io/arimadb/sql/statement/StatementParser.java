@@ -60,7 +60,8 @@ public final class StatementParser {
             throw TokenCursor.createUnsupportedError("RETURNING");
         }
         cursor.checkSyntax(cursor.isAtEnd());
-        return statement;
+        String tableName = cursor.getUnqualifiedTableName();
+        return tableName == null ? statement : new Statement.Unqualified(tableName, statement);
     }
 
     private static Statement parseQuery(TokenCursor cursor) {

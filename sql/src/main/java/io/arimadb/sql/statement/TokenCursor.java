@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A position in a list of tokens, with the primitives of a recursive-descent parser. */
 final class TokenCursor {
@@ -24,6 +25,7 @@ final class TokenCursor {
     private final String sql;
     private final List<Token> tokens;
     private int position;
+    private @Nullable String unqualifiedTableName;
 
     TokenCursor(String sql, List<Token> tokens) {
         this.sql = sql;
@@ -137,6 +139,7 @@ final class TokenCursor {
     String readTableName() {
         String name = readIdentifier();
         if (!acceptSymbol(".")) {
+            unqualifiedTableName = name;
             return name;
         }
         if (!name.equals("public")) {
@@ -145,6 +148,12 @@ final class TokenCursor {
                     "schema \"%s\" cannot hold tables; all tables are in schema \"public\"".formatted(name));
         }
         return readIdentifier();
+    }
+
+    /** Returns the last name that {@link #readTableName} read without a schema. */
+    @Nullable
+    String getUnqualifiedTableName() {
+        return unqualifiedTableName;
     }
 
     /** Reads one or more elements separated by commas. */

@@ -75,9 +75,10 @@ public final class DateTimeParser {
     private long readDate() {
         skipSpaces();
         int year = readNumber(4, 4);
-        boolean hasSeparator = acceptByte('-') || acceptByte('/');
+        char separator = position < end && bytes[position] == '/' ? '/' : '-';
+        boolean hasSeparator = acceptByte(separator);
         int month = readNumber(hasSeparator ? 1 : 2, 2);
-        checkSyntax(!hasSeparator || acceptByte('-') || acceptByte('/'));
+        checkSyntax(!hasSeparator || acceptByte(separator));
         int day = readNumber(hasSeparator ? 1 : 2, 2);
         checkField(year >= 1
                 && month >= 1
@@ -91,7 +92,7 @@ public final class DateTimeParser {
         if (acceptByte('T')) {
             return readTime();
         }
-        checkSyntax(!hasDigit());
+        checkSyntax(!hasDigit() && !acceptByte('-'));
         skipSpaces();
         return hasDigit() ? readTime() : 0;
     }

@@ -2,8 +2,6 @@
 
 CREATE MACRO postgres_current_user() AS (SELECT user_name FROM arimadb_scan('session'));
 CREATE MACRO postgres_current_database() AS 'arimadb';
-CREATE MACRO postgres_current_schema() AS 'public';
-CREATE MACRO postgres_current_schemas(include_implicit) AS if(include_implicit, ['pg_catalog', 'public'], ['public']);
 CREATE MACRO postgres_current_setting(requested, missing_ok := false) AS coalesce(
     (SELECT setting_value FROM arimadb_scan('settings') WHERE lower(setting_name) = lower(requested)),
     CASE WHEN NOT missing_ok THEN error('unrecognized configuration parameter "' || requested || '"') END);
@@ -11,6 +9,11 @@ CREATE MACRO postgres_current_setting(requested, missing_ok := false) AS coalesc
 CREATE MACRO postgres_set_config(requested, new_value, is_local) AS
     if(postgres_current_setting(requested) = new_value, new_value,
         error('arimadb FEATURE_NOT_SUPPORTED: changing a setting with set_config is not supported; use SET'));
+CREATE MACRO postgres_current_schemas(include_implicit) AS (
+    SELECT if(include_implicit AND NOT list_contains(path, 'pg_catalog'), list_prepend('pg_catalog', path), path)
+    FROM (SELECT list_filter(
+        string_split(postgres_current_setting('search_path'), ', '), lambda entry: entry IN ('public', 'pg_catalog')) AS path));
+CREATE MACRO postgres_current_schema() AS postgres_current_schemas(false)[1];
 CREATE MACRO postgres_version() AS 'PostgreSQL ' || postgres_current_setting('server_version') || ' on arimadb';
 CREATE MACRO postgres_pg_encoding_to_char(encoding_id) AS CASE WHEN encoding_id = 6 THEN 'UTF8' ELSE '' END;
 CREATE MACRO postgres_pg_backend_pid() AS (SELECT process_id FROM arimadb_scan('session'));
@@ -83,7 +86,7 @@ CREATE MACRO postgres_pg_total_relation_size(requested) AS postgres_pg_relation_
 
 -- Every relation and type is on the search path.
 
-CREATE MACRO postgres_pg_table_is_visible(object_id) AS true;
+CREATE MACRO postgres_pg_table_is_visible(object_id) AS list_contains(postgres_current_schemas(false), 'public');
 CREATE MACRO postgres_pg_collation_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_type_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_function_is_visible(requested) AS

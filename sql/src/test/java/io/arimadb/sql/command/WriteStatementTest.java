@@ -142,7 +142,20 @@ class WriteStatementTest extends SqlTestBase {
                 .hasMessageContainingAll("\"id\"", "40000");
         assertSqlError("0A000", () -> execute("DELETE FROM t WHERE ts = 1 AND id = 2"));
         assertSqlError("0A000", () -> execute("INSERT INTO t VALUES (1, unnest(ARRAY[2, 3]))"));
-        assertSqlError("42804", () -> execute("DELETE FROM t WHERE ts > 0 IS FALSE"));
+        for (String condition : List.of(
+                "ts > 0 IS FALSE",
+                "ts > 0 ISNULL",
+                "ts BETWEEN 0 AND 1 IS TRUE",
+                "ts IN (1) IS TRUE",
+                "(ts > 0) = false",
+                "0 < ts IS NOT TRUE",
+                "ts = ANY (ARRAY[1])",
+                "ts NOT IN (2)",
+                "ts BETWEEN SYMMETRIC 2 AND 1",
+                "NOT 0 < ts",
+                "ts > 0 RETURNING ts")) {
+            assertSqlError("0A000", () -> execute("DELETE FROM t WHERE " + condition));
+        }
         assertThat(queryRows("TABLE t")).containsExactly("1|1");
     }
 }

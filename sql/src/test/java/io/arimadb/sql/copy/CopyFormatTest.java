@@ -139,7 +139,7 @@ class CopyFormatTest {
     }
 
     private static CopyOptions parseOptions(String options) {
-        return ((Statement.CopyIn) StatementParser.parseStatements("COPY t FROM STDIN " + options)
+        return ((Statement.CopyIn) StatementParser.parseStatements("COPY public.t FROM STDIN " + options)
                         .getFirst())
                 .options();
     }

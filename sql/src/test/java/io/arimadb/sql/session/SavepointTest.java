@@ -100,6 +100,43 @@ class SavepointTest extends SqlTestBase {
     }
 
     @Test
+    void doesNotResumeACursorAfterATimeout() throws SQLException {
+        execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000); FETCH 10 FROM c");
+        execute("SAVEPOINT a");
+        assertSqlError("57014", () -> execute("SET statement_timeout = 300; FETCH ALL FROM c"));
+        execute("ROLLBACK TO a");
+
+        assertSqlError("55000", () -> execute("FETCH c"));
+    }
+
+    @Test
+    void continuesACursorOnlyFromTheEndOfItsPreviousFetch() throws SQLException {
+        execute("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 9); FETCH 0 FROM c; SAVEPOINT a");
+        try (var limited = connection.createStatement()) {
+            limited.setMaxRows(2);
+            limited.execute("FETCH 2 FROM c");
+            assertThat(queryRows("FETCH c")).containsExactly("3");
+            assertSqlError("0A000", () -> execute("FETCH 0 FROM c"));
+            execute("ROLLBACK TO a");
+            limited.execute("FETCH 3 FROM c");
+        }
+        assertSqlError("55000", () -> execute("FETCH c"));
+    }
+
+    @Test
+    void keepsATransactionReadOnlyAfterItsFirstQueryOrSavepoint() throws SQLException {
+        for (String sql : List.of("SELECT 1", "SAVEPOINT a")) {
+            execute("BEGIN READ ONLY; " + sql);
+            assertSqlError("25001", () -> execute("SET TRANSACTION READ WRITE"));
+            execute("ROLLBACK");
+        }
+        execute("BEGIN READ ONLY; SET TRANSACTION READ WRITE; SAVEPOINT a; SET TRANSACTION READ ONLY; RELEASE a");
+        execute("SET default_transaction_read_only = on; CREATE TABLE t (ts bigint); COMMIT");
+        execute("BEGIN; SET default_transaction_read_only = off");
+        assertSqlError("25006", () -> execute("INSERT INTO t VALUES (1)"));
+    }
+
+    @Test
     void readsOneSnapshotInRepeatableRead() throws SQLException {
         execute(
                 "CREATE TABLE t (ts bigint); CREATE TABLE u (ts bigint); INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)");

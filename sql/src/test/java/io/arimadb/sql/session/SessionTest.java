@@ -10,6 +10,7 @@ import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,13 @@ class SessionTest extends SqlTestBase {
         assertSqlError("42704", () -> execute("SET missing = 1"));
         assertSqlError("22023", () -> execute("SET TIME ZONE 'Unknown/Zone'")).hasMessageContaining("Unknown/Zone");
         assertSqlError("22023", () -> execute("SET client_encoding = 'LATIN1'"));
+        for (String assignment : List.of("extra_float_digits = 4", "synchronous_commit = x", "xmloption = x")) {
+            assertSqlError("22023", () -> execute("SET " + assignment));
+        }
+        assertSqlError("0A000", () -> execute("SET search_path = public, madlib"));
+        assertSqlError("0A000", () -> execute("SET extra_float_digits = 0"));
+        execute("SET extra_float_digits = 3; SET search_path = '$user', analytics, PUBLIC, pg_catalog");
+        assertThat(queryRows("SHOW search_path")).containsExactly("\"$user\", analytics, public, pg_catalog");
     }
 
     @Test
@@ -129,5 +137,29 @@ class SessionTest extends SqlTestBase {
                     .hasMessageContaining("statement timeout");
             assertSqlError("42P01", () -> execute(client, "TABLE t"));
         }
+    }
+
+    @Test
+    void findsAnUnqualifiedTableOnlyIfTheSearchPathHasPublic() throws SQLException {
+        execute("CREATE TABLE t (ts bigint)");
+        for (String path : List.of("analytics", "''", "'a, public'", "pg_catalog")) {
+            execute("SET search_path = " + path);
+            for (String sql : List.of(
+                    "TABLE t",
+                    "TABLE arima_fits",
+                    "INSERT INTO t VALUES (1)",
+                    "INSERT INTO public.t TABLE t",
+                    "DROP TABLE t")) {
+                assertSqlError("42P01", () -> execute(sql)).hasMessageContaining("search_path");
+            }
+            execute("INSERT INTO public.t VALUES (1)");
+        }
+        assertThat(queryRows("SELECT count(*), current_schema(), current_schemas(true) FROM public.t"))
+                .containsExactly("4|pg_catalog|{pg_catalog}");
+        assertThat(queryRows("SELECT pg_table_is_visible(oid) FROM pg_class WHERE relname = 't'"))
+                .containsExactly("f");
+        execute("SET search_path = analytics, public");
+        assertThat(queryRows("SELECT count(*), current_schema(), current_schemas(true) FROM t"))
+                .containsExactly("4|public|{pg_catalog,public}");
     }
 }

@@ -47,7 +47,7 @@ class StatementParserTest {
     @Test
     void passesOnlyGeneralExpressionsToTheQueryEngine() {
         Statement insert = parseStatements(
-                        "INSERT INTO t VALUES ('2020-01-01'::timestamp, -1, $1, 1 + 2, 1.25::numeric(3, 1))")
+                        "INSERT INTO public.t VALUES ('2020-01-01'::timestamp, -1, $1, 1 + 2, 1.25::numeric(3, 1))")
                 .getFirst();
 
         assertThat(((Statement.InsertValues) insert).computedQuery())

@@ -1,6 +1,7 @@
 package io.arimadb.testing.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.postgresql.PGStatement;
 
 /** A connection to arimadb and one to PostgreSQL, which receive the same statements. */
 final class ServerPair implements AutoCloseable {
@@ -110,6 +112,32 @@ final class ServerPair implements AutoCloseable {
 
     Comparison compareQuery(String sql) {
         return new Comparison(sql, runQuery(arimadb, sql), runQuery(postgres, sql));
+    }
+
+    /** Prepares {@code sql} once on each server, and compares the first row of each execution as text. */
+    void assertEqualExecutions(String sql, int parameterType, List<List<Object>> executions) throws SQLException {
+        assertThat(runPrepared(arimadb, sql, parameterType, executions))
+                .isEqualTo(runPrepared(postgres, sql, parameterType, executions));
+    }
+
+    private static List<String> runPrepared(
+            Connection connection, String sql, int parameterType, List<List<Object>> executions) throws SQLException {
+        List<String> values = new ArrayList<>();
+        try (var statement = connection.prepareStatement(sql)) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+            for (List<Object> parameters : executions) {
+                for (int index = 0; index < parameters.size(); index++) {
+                    statement.setObject(index + 1, parameters.get(index), parameterType);
+                }
+                try (ResultSet result = statement.executeQuery()) {
+                    assertThat(result.next()).isTrue();
+                    for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                        values.add(result.getString(column));
+                    }
+                }
+            }
+        }
+        return values;
     }
 
     @Override

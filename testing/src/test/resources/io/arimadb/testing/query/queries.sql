@@ -223,3 +223,19 @@ SELECT make_time(1, 1, 60.5);
 WITH a AS (SELECT 1 AS x) SELECT * FROM (WITH "A" AS (SELECT 2 AS x) SELECT * FROM a) y;
 SELECT regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), substring('xy123z' FROM 'y*?([0-9]{1,3})'), '+' ~ '[[:punct:]]', '٣' ~ '\d', 'A' ~ '(?i)a', '++' ~ '\++';
 SELECT * FROM generate_series((SELECT min(at) FROM zoned), (SELECT max(at) FROM zoned), '1 month') WITH ORDINALITY, generate_series(1, length(current_setting('bytea_output')) - 1) g ORDER BY 1, 3;
+-- Percentiles are compared as text, to the last digit
+SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY v)::text FROM (VALUES (0.1::float8), (0.1)) t(v);
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY v)::text FROM (VALUES ('-Infinity'::float8), (1)) t(v);
+SELECT f, percentile_disc(f / 100::float8) WITHIN GROUP (ORDER BY i), percentile_disc(f / 100::float8) WITHIN GROUP (ORDER BY nullif(i, 3) DESC), percentile_cont(f / 100::float8) WITHIN GROUP (ORDER BY i / 3 * 0.1::float8)::text, percentile_cont(f / 100::float8) WITHIN GROUP (ORDER BY nullif(i, 3) / 7::float8 DESC)::text FROM generate_series(1, 100) i, generate_series(0, 100) f GROUP BY f ORDER BY f;
+SELECT percentile_disc(ARRAY[0, NULL, 0.07, 1]) WITHIN GROUP (ORDER BY label NULLS FIRST), percentile_cont(ARRAY[0, NULL, 0.07, 1]) WITHIN GROUP (ORDER BY value), percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY value), percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY ts) FILTER (WHERE false) FROM readings;
+SELECT percentile_cont(-0.5) WITHIN GROUP (ORDER BY value) FROM readings;
+-- Edge values
+SELECT cot(0)::text, cot(1), ('NaN'::float8 / 0)::text, sign('NaN'::numeric)::text, (-2147483648)::int % -1, generate_series(9223372036854775806, 9223372036854775807);
+SELECT to_date('2024-00-10', 'YYYY-MM-DD'), to_date('2024-+3-00', 'YYYY-MM-DD'), to_timestamp('2024 1.05', 'YYYY SS.MS');
+SELECT to_date('20243', 'YYYYMMDD');
+SELECT to_timestamp('2024 1.1234', 'YYYY SS.MS');
+SELECT '1_0'::text::numeric(5, 1);
+SELECT DISTINCT ON (site, valid) site, valid, ts FROM readings ORDER BY valid, 1, ts;
+SELECT regexp_match('abc', '(a|ab)(c|bc)'), regexp_match('ABCD', '(?i)(a|ab)(c|bcd)?'), regexp_replace('a😀b', '(.|..)(.*?)$', '[\1]'), regexp_replace('aab-1', '(\w)\1[a-z0-9-]', '\1');
+SELECT regexp_match('a', 'a', 'g');
+SELECT trim(FROM ' a ') AS t, (ARRAY[1, 2, 3])[2:] AS s, (ARRAY[])::int[] AS a, make_interval(days := 1), NOT NULL, 'a-' ~ '^[a-z0-9_.-]{1,255}$';

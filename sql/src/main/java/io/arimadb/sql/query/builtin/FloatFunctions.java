@@ -35,6 +35,14 @@ public final class FloatFunctions {
         return checkRange(Math.exp(exponent), Double.isFinite(exponent));
     }
 
+    /** The cotangent of zero is infinite. */
+    public static double computeCotangent(double angle) {
+        if (Double.isInfinite(angle)) {
+            throw new ArimadbException(ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "cot is undefined for " + angle);
+        }
+        return 1 / Math.tan(angle);
+    }
+
     public static double computePower(double base, double exponent) {
         boolean isFraction = Double.isFinite(exponent) && exponent != Math.rint(exponent);
         if ((base == 0 && exponent < 0) || (base < 0 && isFraction)) {

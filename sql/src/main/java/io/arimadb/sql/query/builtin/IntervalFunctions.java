@@ -86,11 +86,7 @@ final class IntervalFunctions {
 
     /** Interpolates between the two nearest of {@code sorted}, ignoring NULLs. */
     public static @Nullable PgInterval findPercentile(List<@Nullable PgInterval> sorted, double fraction) {
-        if (!(fraction >= 0 && fraction <= 1)) {
-            throw new ArimadbException(
-                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                    "percentile value %s is not between 0 and 1".formatted(fraction));
-        }
+        PercentileFunctions.checkFraction(fraction);
         List<PgInterval> values = sorted.stream().filter(Objects::nonNull).toList();
         if (values.isEmpty()) {
             return null;

@@ -44,6 +44,7 @@ public final class JavaFunctions {
             IntervalFunctions.class,
             NumberTemplates.class,
             NumericFunctions.class,
+            PercentileFunctions.class,
             RegexFunctions.class,
             TextFunctions.class);
 

@@ -1,13 +1,17 @@
 package io.arimadb.sql.query.builtin;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.DoubleMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.type.PgType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -64,13 +68,42 @@ final class NumericFunctions {
     }
 
     public static double computeRemainder(double dividend, double divisor) {
+        BigDecimal exactDividend = toDecimal(dividend);
         checkDivisor(divisor);
-        return toDecimal(dividend).remainder(toDecimal(divisor)).doubleValue();
+        return exactDividend.remainder(toDecimal(divisor)).doubleValue();
     }
 
     public static double computeQuotient(double dividend, double divisor) {
+        BigDecimal exactDividend = toDecimal(dividend);
         checkDivisor(divisor);
-        return toDecimal(dividend).divideToIntegralValue(toDecimal(divisor)).doubleValue();
+        return exactDividend.divideToIntegralValue(toDecimal(divisor)).doubleValue();
+    }
+
+    /** Unlike that of a float, the sign of a numeric NaN is NaN. */
+    public static double getSign(double value) {
+        return Math.signum(value);
+    }
+
+    /** Validates the text of a numeric, and returns it in a form that casts exactly to a DECIMAL. */
+    public static String normalizeDecimal(String text) {
+        Number value = (Number) PgType.NUMERIC.parseText(text, ZoneOffset.UTC);
+        return (value instanceof BigDecimal decimal ? decimal : toDecimal(value.doubleValue())).toPlainString();
+    }
+
+    public static double checkFiniteTime(double epochSeconds) {
+        checkSupported(!Double.isInfinite(epochSeconds), "an infinite timestamp");
+        return epochSeconds;
+    }
+
+    public static double checkWholeNumber(double byteCount) {
+        checkSupported(DoubleMath.isMathematicalInteger(byteCount), "a size that is not a whole number");
+        return byteCount;
+    }
+
+    private static void checkSupported(boolean isSupported, String feature) {
+        if (!isSupported) {
+            throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+        }
     }
 
     public static double checkAtLeastOne(double argument) {
@@ -82,11 +115,12 @@ final class NumericFunctions {
     }
 
     public static int findBucket(double value, double low, double high, int bucketCount) {
-        if (bucketCount <= 0 || low == high || Double.isNaN(value) || !Double.isFinite(high - low)) {
+        if (bucketCount <= 0 || low == high || Double.isNaN(value) || !Double.isFinite(low) || !Double.isFinite(high)) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "width_bucket needs a positive count, distinct finite bounds and an operand that is not NaN");
         }
+        checkSupported(Double.isFinite(bucketCount * (high - low)), "width_bucket with a range that overflows");
         return (int) Math.clamp(Math.floor(bucketCount * (value - low) / (high - low)) + 1, 0, bucketCount + 1.0);
     }
 
@@ -103,7 +137,10 @@ final class NumericFunctions {
     }
 
     public static List<Long> generateIntegers(long start, long stop, long step) {
-        return generateSeries(start, stop, Long.signum(step), value -> Math.addExact(value, step));
+        BigInteger wideStep = BigInteger.valueOf(step);
+        return Lists.transform(
+                generateSeries(BigInteger.valueOf(start), BigInteger.valueOf(stop), wideStep.signum(), wideStep::add),
+                BigInteger::longValue);
     }
 
     public static List<Double> generateDecimals(double start, double stop, double step) {

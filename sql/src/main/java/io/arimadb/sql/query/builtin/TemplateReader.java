@@ -2,6 +2,7 @@ package io.arimadb.sql.query.builtin;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -13,7 +14,10 @@ import java.time.LocalDate;
 import java.time.Month;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /** Reads the fields of a date and time from text by a {@link DateTimeTemplate}. Absent fields take their least value. */
@@ -21,6 +25,7 @@ final class TemplateReader {
     private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
     private static final CharMatcher SEPARATOR =
             CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
+    private static final ImmutableSet<String> MONTH_AND_DAY_KEYWORDS = ImmutableSet.of("MM", "MON", "MONTH", "DD");
     private static final int MAX_DIGIT_COUNT = 9;
 
     /** A year of two digits is the one nearest to 2020. */
@@ -43,6 +48,7 @@ final class TemplateReader {
     TemplateReader(String text, String template) {
         this.text = text;
         List<DateTimeTemplate.Element> elements = DateTimeTemplate.of(template).elements();
+        Set<String> keywords = new HashSet<>();
         for (int index = 0; index < elements.size() && position < text.length(); index++) {
             DateTimeTemplate.Element element = elements.get(index);
             if (element.keyword().isEmpty()) {
@@ -60,23 +66,37 @@ final class TemplateReader {
                     && index + 1 < elements.size()
                     && !elements.get(index + 1).keyword().isEmpty();
             skipWhile(CharMatcher.whitespace());
+            if (!keywords.add(element.keyword())
+                    || (keywords.contains("DDD") && !Collections.disjoint(keywords, MONTH_AND_DAY_KEYWORDS))) {
+                throw new ArimadbException(
+                        ErrorCode.FEATURE_NOT_SUPPORTED,
+                        "a template that repeats a field, or has DDD beside a month or day, is not supported");
+            }
             readField(element, isFixedWidth);
             position += element.ordinalSuffix().length();
         }
     }
 
+    /** A month or day of 0 counts as absent. */
     LocalDate toDate() {
-        return dayOfYear > 0 ? LocalDate.ofYearDay(year, dayOfYear) : LocalDate.of(year, month, day);
+        return dayOfYear > 0
+                ? LocalDate.ofYearDay(year, dayOfYear)
+                : LocalDate.of(year, Math.max(1, month), Math.max(1, day));
     }
 
     Instant toInstant(ZoneId timeZone) {
         checkFormat(!hasTwelveHourClock || (hour >= 1 && hour <= 12), "an hour from 1 to 12, or the field HH24");
         int hourOfDay = hasTwelveHourClock ? hour % 12 + (isAfternoon ? 12 : 0) : hour;
-        return DateTimes.toInstant(toDate().atTime(hourOfDay, minute, second, 1000 * micros), timeZone);
+        return DateTimes.toInstant(
+                toDate().atTime(hourOfDay, minute, second, Math.multiplyExact(1000, micros)), timeZone);
     }
 
     private void readField(DateTimeTemplate.Element element, boolean isFixedWidth) {
-        IntUnaryOperator readNumber = width -> Integer.parseInt(readDigits(isFixedWidth ? width : MAX_DIGIT_COUNT));
+        IntUnaryOperator readNumber = width -> {
+            checkFormat(!isFixedWidth || position + width <= text.length(), "a number of " + width + " digits");
+            position += text.startsWith("+", position) && !isFixedWidth ? 1 : 0;
+            return Integer.parseInt(readDigits(isFixedWidth ? width : MAX_DIGIT_COUNT));
+        };
         switch (element.keyword()) {
             case "YYYY" -> year = readNumber.applyAsInt(4);
             case "YY" -> {
@@ -95,9 +115,12 @@ final class TemplateReader {
             }
             case "MI" -> minute = readNumber.applyAsInt(2);
             case "SS" -> second = readNumber.applyAsInt(2);
-            case "MS", "US" ->
-                micros = Integer.parseInt(
-                        Strings.padEnd(readDigits(element.keyword().equals("MS") ? 3 : 6), 6, '0'));
+            case "MS", "US" -> {
+                int width = element.keyword().equals("MS") ? 3 : 6;
+                int count = Integer.parseInt(
+                        Strings.padEnd(readDigits(isFixedWidth ? width : MAX_DIGIT_COUNT), width, '0'));
+                micros = Math.multiplyExact(count, width == 3 ? 1000 : 1);
+            }
             case "AM", "PM" -> {
                 isAfternoon = readName(new String[] {"AM", "PM"}, false) == 1;
                 hasTwelveHourClock = true;

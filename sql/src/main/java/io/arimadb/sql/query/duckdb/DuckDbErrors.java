@@ -33,7 +33,7 @@ final class DuckDbErrors {
             new Rule(
                     "Binder Error: .*? must be a constant.*",
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "a string_agg delimiter or percentile fraction that is not constant is not supported"),
+                    "a string_agg delimiter that is not constant is not supported"),
             new Rule(
                     "Binder Error: subqueries in lambda",
                     ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -42,6 +42,14 @@ final class DuckDbErrors {
                     "Binder Error: (.*(?:is not supported|must not be NULL).*)", ErrorCode.FEATURE_NOT_SUPPORTED, "$1"),
             new Rule("Binder Error: (Cannot compare.*)", ErrorCode.UNDEFINED_FUNCTION, "$1"),
             new Rule("(?:Binder|Mismatch Type) Error: (Cannot (?:mix|deduce).*)", ErrorCode.DATATYPE_MISMATCH, "$1"),
+            new Rule(
+                    "[\\w ]+ Error: (?:Like pattern must not end|Invalid escape string)",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a LIKE pattern that ends in its escape character, or an escape of several bytes, is not supported"),
+            new Rule(
+                    "[\\w ]+ Error: (?:Could not convert string .* to|Overflow in \\w+ of) DECIMAL\\(38",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "an exact numeric of more than 38 digits is not supported; cast to double precision"),
             new Rule("(?:Binder|Parser|Syntax|Catalog) Error: (.*)", ErrorCode.SYNTAX_ERROR, "$1"),
             new Rule("Invalid Input Error: Division by zero", ErrorCode.DIVISION_BY_ZERO, "division by zero"),
             new Rule(

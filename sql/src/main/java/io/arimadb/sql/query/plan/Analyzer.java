@@ -132,6 +132,9 @@ final class Analyzer {
             throw new ArimadbException(
                     ErrorCode.UNDEFINED_TABLE, "relation \"%s.%s\" does not exist".formatted(schema, name));
         } else {
+            if (schema.isEmpty()) {
+                compiler.addUnqualifiedName(name);
+            }
             SelectBlock block = new SelectBlock(select, table, compiler, commonTables);
             compiler.replaceTable(
                     table,

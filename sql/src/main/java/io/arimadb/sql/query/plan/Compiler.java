@@ -23,10 +23,13 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the sources and parameter types of one statement, and compiles its resolved syntax trees. */
 final class Compiler implements Environment {
@@ -37,8 +40,16 @@ final class Compiler implements Environment {
     private final StatementScope scope;
     private final List<PgType> parameterTypes;
     private final Map<String, Source> sources = new LinkedHashMap<>();
+    private final Set<String> unqualifiedNames = new LinkedHashSet<>();
+    private final Map<Integer, Integer> scalesByParameter;
 
-    Compiler(Database database, StatementScope scope, Node query, List<PgType> declaredTypes) {
+    Compiler(
+            Database database,
+            StatementScope scope,
+            Node query,
+            List<PgType> declaredTypes,
+            Map<Integer, Integer> scalesByParameter) {
+        this.scalesByParameter = scalesByParameter;
         this.database = database;
         this.scope = scope;
         this.parameterTypes = new ArrayList<>(declaredTypes);
@@ -57,6 +68,15 @@ final class Compiler implements Environment {
 
     ImmutableMap<String, Source> getSources() {
         return ImmutableMap.copyOf(sources);
+    }
+
+    /** Records a table or view that the search path must find. */
+    void addUnqualifiedName(String relationName) {
+        unqualifiedNames.add(relationName);
+    }
+
+    List<String> getUnqualifiedNames() {
+        return List.copyOf(unqualifiedNames);
     }
 
     List<PgType> getParameterTypes() {
@@ -99,6 +119,11 @@ final class Compiler implements Environment {
     @Override
     public PgType getParameterType(int number) {
         return parameterTypes.get(number - 1);
+    }
+
+    @Override
+    public @Nullable Integer getParameterScale(int number) {
+        return scalesByParameter.get(number);
     }
 
     @Override
@@ -181,7 +206,7 @@ final class Compiler implements Environment {
         }
     }
 
-    private static int getNumber(Node parameter) {
+    static int getNumber(Node parameter) {
         return Integer.parseInt(parameter.getText("identifier"));
     }
 }

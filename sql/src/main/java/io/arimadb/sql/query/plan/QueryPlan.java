@@ -9,6 +9,7 @@ import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,33 @@ public final class QueryPlan {
     private final CompiledSelect select;
     private final ImmutableMap<String, Source> sources;
     private final List<PgType> parameterTypes;
+    private final List<String> unqualifiedNames;
+    private final ParameterScales parameterScales;
 
-    /** Compiles {@code sql} without side effects. */
-    public QueryPlan(String sql, List<PgType> declaredTypes, Database database, StatementScope scope) {
+    /**
+     * Compiles {@code sql} without side effects.
+     *
+     * @param scalesByParameter a result of {@link #findParameterScales}, or empty if the parameter values are unknown
+     */
+    public QueryPlan(
+            String sql,
+            List<PgType> declaredTypes,
+            Map<Integer, Integer> scalesByParameter,
+            Database database,
+            StatementScope scope) {
         Node query = new SqlParser(database).parseQuery(sql);
-        Compiler compiler = new Compiler(database, scope, query, declaredTypes);
+        Compiler compiler = new Compiler(database, scope, query, declaredTypes, scalesByParameter);
+        parameterScales = new ParameterScales(query);
         Analyzer.resolveQuery(query, compiler);
         select = compiler.compileSelect(query);
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();
+        unqualifiedNames = compiler.getUnqualifiedNames();
+    }
+
+    /** Returns the scales, by parameter number, with which a plan computes exactly on {@code parameters}. */
+    public Map<Integer, Integer> findParameterScales(List<@Nullable Object> parameters) {
+        return parameterScales.findScales(parameterTypes, parameters);
     }
 
     public List<ResultColumn> getColumns() {
@@ -58,6 +77,7 @@ public final class QueryPlan {
 
     /** Runs the statement's functions and starts its query. {@code scope} must outlive the cursor. */
     public RowCursor execute(List<@Nullable Object> parameters, Database database, StatementScope scope) {
+        unqualifiedNames.forEach(scope.getContext()::checkUnqualifiedName);
         List<Value> values = IntStream.range(0, parameterTypes.size())
                 .mapToObj(index -> new Value(parameterTypes.get(index), parameters.get(index)))
                 .toList();

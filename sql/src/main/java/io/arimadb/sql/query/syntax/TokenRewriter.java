@@ -50,6 +50,11 @@ public final class TokenRewriter {
                     .put(List.of("search", "depth"), "SEARCH")
                     .put(List.of("search", "breadth"), "SEARCH")
                     .put(List.of("select", "from"), "an empty select list")
+                    .put(List.of("select", ")"), "an empty select list")
+                    .put(List.of(",", ")"), "a trailing comma")
+                    .put(List.of(",", "]"), "a trailing comma")
+                    .put(List.of(",", "from"), "a trailing comma")
+                    .put(List.of("count", "(", ")"), "count() without *")
                     .put(List.of("#"), "the operator #")
                     .put(List.of("|/"), "the operator |/")
                     .put(List.of("||/"), "the operator ||/")
@@ -66,6 +71,10 @@ public final class TokenRewriter {
                     .split(
                             "anti asof columns describe glob lambda map pivot pivot_longer pivot_wider positional qualify semi show struct summarize try_cast unpack unpivot"));
 
+    /** The functions that the parser substitutes for {@code count(*)} and LIKE. */
+    private static final ImmutableSet<String> DUCKDB_FUNCTIONS =
+            ImmutableSet.of("count_star", "like_escape", "ilike_escape", "not_like_escape", "not_ilike_escape");
+
     private static final ImmutableSet<String> BYTEWISE_COLLATIONS = ImmutableSet.of("default", "C", "POSIX");
 
     private final List<Token> tokens;
@@ -75,6 +84,7 @@ public final class TokenRewriter {
     private final Deque<String> closers = new ArrayDeque<>();
 
     private int index;
+    private int bracketDepth;
 
     private TokenRewriter(List<Token> tokens) {
         this.tokens = tokens;
@@ -135,6 +145,23 @@ public final class TokenRewriter {
                     ErrorCode.SYNTAX_ERROR,
                     "trailing junk after numeric literal at or near \"%s%s\"".formatted(getValue(0), getValue(1)));
         }
+        if (matches(0, "u", "&")
+                && tokens.get(index).end() == tokens.get(index + 1).start()
+                && (hasKind(2, Token.Kind.STRING) || hasKind(2, Token.Kind.QUOTED_IDENTIFIER))) {
+            throw createUnsupportedError("a Unicode escape with U&");
+        }
+        if (matches(0, "select") && index == tokens.size() - 1) {
+            throw createUnsupportedError("an empty select list");
+        }
+        if (matches(-1, ")", "filter", "(") && !matches(2, "where")) {
+            throw createUnsupportedError("FILTER without WHERE");
+        }
+        if (matches(1, "(") && DUCKDB_FUNCTIONS.contains(getValue(0))) {
+            throw createUnsupportedError("function " + getValue(0));
+        }
+        if (isAtDuckDbSyntax()) {
+            throw new ArimadbException(ErrorCode.SYNTAX_ERROR, "syntax error at or near \"%s\"".formatted(getValue(0)));
+        }
         if (matches(0, "into")) {
             throw createUnsupportedError("SELECT INTO");
         }
@@ -145,7 +172,29 @@ public final class TokenRewriter {
         });
     }
 
+    /** Returns whether a form starts here that only DuckDB accepts, and that leaves no trace in the syntax tree. */
+    private boolean isAtDuckDbSyntax() {
+        return (matches(0, ",") && index == tokens.size() - 1)
+                || (matches(0, ":") && bracketDepth == 0)
+                || (matches(1, "not", "null") && !mayPrecedeNot(tokens.get(index)))
+                || (hasKind(0, Token.Kind.STRING) && matches(1, "."))
+                || (matches(0, ")", ".") && matches(3, "("))
+                || (matches(0, "(", "from") && !matches(-1, "trim"))
+                || (matches(-1, "::", "double") && !matches(1, "precision"))
+                || (matches(0, "array", "[", "]") && !matches(3, "::") && !matches(3, ")", "::") && !matches(3, "as"));
+    }
+
+    private static boolean mayPrecedeNot(Token token) {
+        return token.kind() == Token.Kind.SYMBOL
+                ? !token.isSymbol("]")
+                : token.kind() == Token.Kind.WORD
+                        && token.value()
+                                .matches(
+                                        "is|not|and|or|select|distinct|all|from|where|having|on|by|case|when|then|else");
+    }
+
     private String rewriteToken() {
+        bracketDepth += matches(0, "[") ? 1 : matches(0, "]") ? -1 : 0;
         if (matches(0, "(")) {
             closers.push(")");
         } else if (matches(0, ")") && !closers.isEmpty()) {
@@ -185,7 +234,9 @@ public final class TokenRewriter {
                 && hasKind(1, Token.Kind.STRING)
                 && hasKind(2, Token.Kind.WORD)
                 && INTERVAL_UNITS.contains(getValue(2))) {
-            if (matches(3, "to") || !getValue(1).matches(matches(2, "second") ? "[+-]?[\\d.]+" : "[+-]?\\d+")) {
+            if (matches(3, "to")
+                    || matches(3, "(")
+                    || !getValue(1).matches(matches(2, "second") ? "[+-]?[\\d.]+" : "[+-]?\\d+")) {
                 throw createUnsupportedError("an interval literal with fields, other than a whole number of one unit,");
             }
             output.add("interval " + SqlQuoting.quoteString(getValue(1) + " " + getValue(2)));

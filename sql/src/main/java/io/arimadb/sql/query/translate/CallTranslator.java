@@ -253,8 +253,13 @@ final class CallTranslator {
             Expr value = ExpressionTranslator.translateExpression(key.getNode("expression"), scope);
             // With DISTINCT, DuckDB requires the key to be an argument as it is passed.
             int index = Lists.transform(arguments, Expr::sql).indexOf(value.sql());
-            keys.add(WindowTranslator.formatSortKey(
-                    (index < 0 ? value : resolved.arguments().get(index)).sql(), key));
+            String sql = (index < 0 ? value : resolved.arguments().get(index)).sql();
+            // A percentile ignores NULLs, so they must follow the values that it counts.
+            keys.add(
+                    name.startsWith("quantile_")
+                            ? resolved.arguments().getLast().sql() + (key.hasType("DESCENDING") ? " DESC" : "")
+                                    + " NULLS LAST"
+                            : WindowTranslator.formatSortKey(sql, key));
         }
         if (isDistinct
                 && keys.isEmpty()

@@ -30,7 +30,7 @@ final class CastTranslator {
         }
         List<Integer> modifiers =
                 TypeNames.getModifiers(typeExpression.getNodes("children").getFirst());
-        Expr array = castValue(operand, SqlType.of(type));
+        Expr array = operand.getPgType() == type ? operand : castValue(operand, SqlType.of(type));
         return modifiers.isEmpty()
                 ? array
                 : mapElements(array, element -> castWithModifiers(element, element.getPgType(), modifiers));
@@ -51,6 +51,8 @@ final class CastTranslator {
         if (modifiers.isEmpty()) {
             return value;
         }
+        Errors.checkSyntax(
+                !value.type().isString() || modifiers.getFirst() > 0, "the length of a string type must be at least 1");
         String rounded = "java_round_micros(epoch_us(%1$s), " + DateTimes.POSTGRES_EPOCH_MICROS + ", %2$d)";
         String template = switch (type) {
             case VARCHAR -> "left(%1$s, %2$d)";
@@ -109,7 +111,10 @@ final class CastTranslator {
         String template = source.isNumber() && target.isNumber()
                 ? getNumberTemplate(source, target)
                 : getOtherTemplate(source, target);
-        return Expr.createTyped(template.formatted(value.sql()), target);
+        Expr result = Expr.createTyped(template.formatted(value.sql()), target);
+        return source.isInteger() && target.isInteger()
+                ? new Expr(result.sql(), target, value.literal(), List.of(), null)
+                : result;
     }
 
     /** Returns the text that a client would see. Unlike a cast, this gives {@code t} for true. */
@@ -139,7 +144,7 @@ final class CastTranslator {
 
     private static Expr parseValue(Expr text, SqlType target) {
         if (target.isDecimal()) {
-            return Expr.createTyped(text.sql(), target);
+            return Expr.createTyped("java_normalize_decimal(" + text.sql() + ")", target);
         }
         PgType parsedType = target.isArray() ? PgType.TEXT_ARRAY : target.pgType();
         return castValue(

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the translation of a statement needs to know beyond its syntax tree. */
 public interface Environment {
@@ -15,6 +16,10 @@ public interface Environment {
 
     /** Returns UNKNOWN if the parameter's type has been neither declared nor inferred. */
     PgType getParameterType(int number);
+
+    /** Returns the scale of a numeric parameter, or the value of an integer one that is a scale, if it is known. */
+    @Nullable
+    Integer getParameterScale(int number);
 
     /** Sets the type of a parameter, unless it has one. */
     void inferParameterType(int number, PgType type);

@@ -13,6 +13,7 @@ import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Gives each expression PostgreSQL's type, and DuckDB SQL that computes PostgreSQL's value. */
 final class ExpressionTranslator {
@@ -94,6 +95,7 @@ final class ExpressionTranslator {
     }
 
     private static Expr translateCase(Node node, Scope scope) {
+        checkNoSetReturningCall(node, "CASE");
         List<Node> conditions = Lists.transform(node.getNodes("case_checks"), check -> check.getNode("when_expr"));
         // The parser copies the operand of a simple CASE into each condition, with its position in the text.
         Optional<Node> operand = conditions
@@ -152,6 +154,7 @@ final class ExpressionTranslator {
                         value -> Comparisons.translateInList(value, translateAll(candidates, scope), isConstant));
             }
             case "OPERATOR_COALESCE" -> {
+                checkNoSetReturningCall(node, "COALESCE");
                 List<Expr> values = Coercions.unifyValues(translateAll(children, scope), "COALESCE");
                 yield Expr.of(
                         "coalesce(" + Expr.joinSql(values, ", ") + ")",
@@ -167,10 +170,21 @@ final class ExpressionTranslator {
         };
     }
 
-    private static boolean readsColumn(Node node) {
-        return node.hasClass("COLUMN_REF")
-                ? !BuiltInFunctions.isKeywordFunction(node)
-                : !node.isQuery() && node.getChildren().stream().anyMatch(ExpressionTranslator::readsColumn);
+    private static boolean readsColumn(Node expression) {
+        return containsOutsideSubqueries(
+                expression, node -> node.hasClass("COLUMN_REF") && !BuiltInFunctions.isKeywordFunction(node));
+    }
+
+    static boolean containsOutsideSubqueries(Node node, Predicate<Node> predicate) {
+        return !node.isQuery()
+                && (predicate.test(node)
+                        || node.getChildren().stream().anyMatch(child -> containsOutsideSubqueries(child, predicate)));
+    }
+
+    private static void checkNoSetReturningCall(Node expression, String construct) {
+        if (containsOutsideSubqueries(expression, BuiltInFunctions::isSetReturning)) {
+            throw Errors.createUnsupportedError("a set-returning function in " + construct);
+        }
     }
 
     private static Expr createArray(List<Expr> values) {

@@ -30,8 +30,10 @@ final class FloatOperators {
         if (operands.length() > MAX_REPEATED_SQL_LENGTH || operands.contains("SELECT")) {
             return checked;
         }
+        // Java decides on a zero divisor, which is valid for NaN.
+        String rightOperand = function.equals("divide") ? "nullif({1}::DOUBLE, 0)" : "{1}::DOUBLE";
         // A call of Java costs as much as scanning the row, so it is made only for a result that may be out of range.
         return "CASE WHEN abs(%1$s) BETWEEN 1e-300 AND 1e300 THEN %1$s ELSE %2$s END"
-                .formatted("{0}::DOUBLE " + signature.name() + " {1}::DOUBLE", checked);
+                .formatted("{0}::DOUBLE " + signature.name() + " " + rightOperand, checked);
     }
 }

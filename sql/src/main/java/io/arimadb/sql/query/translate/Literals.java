@@ -52,9 +52,15 @@ public final class Literals {
     /** Returns the type that holds the numeric literal {@code text} exactly, if there is one. */
     static SqlType getNumericType(String text) {
         return PgType.NUMERIC.parseText(text, ZoneOffset.UTC) instanceof BigDecimal number
-                        && Math.max(0, number.precision() - number.scale()) + Math.max(0, number.scale())
-                                <= MAX_EXACT_DIGIT_COUNT
-                ? SqlType.ofDecimal(Math.max(0, number.scale()))
+                ? getNumericType(number)
+                : SqlType.of(PgType.NUMERIC);
+    }
+
+    /** Returns the type that holds {@code number} exactly, or else the double, whose scale is negative. */
+    public static SqlType getNumericType(BigDecimal number) {
+        int scale = Math.max(0, number.scale());
+        return Math.max(0, number.precision() - number.scale()) + scale <= MAX_EXACT_DIGIT_COUNT
+                ? SqlType.ofDecimal(scale)
                 : SqlType.of(PgType.NUMERIC);
     }
 
@@ -62,6 +68,12 @@ public final class Literals {
         int number = Integer.parseInt(parameter.getText("identifier"));
         String name = PARAMETER_PREFIX + number;
         PgType declaredType = environment.getParameterType(number);
+        Integer scale = environment.getParameterScale(number);
+        if (scale != null) {
+            return SqlType.of(declaredType).isInteger()
+                    ? CastTranslator.castValue(createNumber(scale.toString()), SqlType.of(declaredType))
+                    : Expr.createTyped(createParameter(name, PgType.TEXT).sql(), new SqlType(declaredType, scale));
+        }
         if (declaredType != PgType.UNKNOWN) {
             return createParameter(name, declaredType);
         }

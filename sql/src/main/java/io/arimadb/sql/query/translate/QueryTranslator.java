@@ -125,6 +125,17 @@ public final class QueryTranslator {
         List<SqlType> types = Lists.transform(first.getTypes(), type -> SqlType.of(type.pgType()));
         Query anchor = renameColumns(first.castColumns(types), node.getTexts("aliases"));
         Query step = translateQuery(node.getNode("right"), scope.withCommonTable(node.getText("cte_name"), anchor));
+        Node stepNode = node.getNode("right");
+        boolean isRecursive = stepNode.findNode("from_table")
+                .filter(from -> ExpressionTranslator.containsOutsideSubqueries(
+                        from, table -> table.getText("table_name").equals(node.getText("cte_name"))))
+                .isPresent();
+        Errors.checkSyntax(
+                !isRecursive
+                        || stepNode.getChildren("cte_map", "from_table").stream()
+                                .noneMatch(clause -> ExpressionTranslator.containsOutsideSubqueries(
+                                        clause, BuiltInFunctions::isAggregate)),
+                "aggregate functions are not allowed in a recursive query's recursive term");
         List<SqlType> commonTypes = findCommonTypes(List.of(anchor, step), "UNION");
         if (!commonTypes.equals(types)) {
             throw new ArimadbException(

@@ -7,8 +7,10 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.syntax.Node;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /** Translates the clauses of one SELECT. */
@@ -30,7 +32,7 @@ final class SelectTranslator {
                 .flatMap(item -> translateItem(item, scope).stream())
                 .toList();
         String distinct = findModifier(select, "DISTINCT_MODIFIER")
-                .map(modifier -> translateDistinct(modifier, columns, scope))
+                .map(modifier -> translateDistinct(select, modifier, columns, scope))
                 .orElse("");
         String laterClauses = translateGroups(select, columns, scope)
                 + translateClause(select, "having", "HAVING", scope)
@@ -45,9 +47,7 @@ final class SelectTranslator {
     static String translateOrderAndLimit(
             Node query, List<Query.Column> columns, Scope scope, boolean allowsExpressions) {
         StringJoiner keys = new StringJoiner(", ", " ORDER BY ", "").setEmptyValue("");
-        for (Node order : findModifier(query, "ORDER_MODIFIER")
-                .map(modifier -> modifier.getNodes("orders"))
-                .orElse(List.of())) {
+        for (Node order : getSortKeys(query)) {
             String key = resolveKey(order.getNode("expression"), columns, scope).sql();
             int position =
                     Lists.transform(columns, column -> column.value().sql()).indexOf(key) + 1;
@@ -93,9 +93,17 @@ final class SelectTranslator {
                 .orElse("");
     }
 
-    private static String translateDistinct(Node modifier, List<Query.Column> columns, Scope scope) {
+    private static String translateDistinct(Node select, Node modifier, List<Query.Column> columns, Scope scope) {
         List<Expr> keys =
                 Lists.transform(modifier.getNodes("distinct_on_targets"), key -> resolveKey(key, columns, scope));
+        Set<String> unsortedKeys = new HashSet<>(Lists.transform(keys, Expr::sql));
+        for (Node order : keys.isEmpty() ? List.<Node>of() : getSortKeys(select)) {
+            String key = resolveKey(order.getNode("expression"), columns, scope).sql();
+            unsortedKeys.remove(key);
+            Errors.checkSyntax(
+                    unsortedKeys.isEmpty() || Lists.transform(keys, Expr::sql).contains(key),
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
         return keys.isEmpty() ? "DISTINCT " : "DISTINCT ON (" + Expr.joinSql(keys, ", ") + ") ";
     }
 
@@ -128,6 +136,12 @@ final class SelectTranslator {
         List<String> names = key.getTexts("column_names");
         return (names.size() == 1 ? Namespace.findColumn(columns, names.getFirst()) : Optional.<Expr>empty())
                 .orElseGet(() -> ExpressionTranslator.translateExpression(key, scope));
+    }
+
+    private static List<Node> getSortKeys(Node query) {
+        return findModifier(query, "ORDER_MODIFIER")
+                .map(modifier -> modifier.getNodes("orders"))
+                .orElse(List.of());
     }
 
     private static Optional<Node> findModifier(Node query, String type) {

@@ -32,6 +32,7 @@ final class WindowTranslator {
                 .filter(name -> start.endsWith(name) || end.endsWith(name))
                 .findFirst()
                 .orElse("ROWS");
+        Errors.checkSyntax(!mode.equals("GROUPS") || !keys.isEmpty(), "GROUPS mode requires an ORDER BY clause");
         boolean hasRangeOffset = mode.equals("RANGE") && (window.hasValue("start_expr") || window.hasValue("end_expr"));
         boolean isDateKey = !keys.isEmpty() && keys.getFirst().getPgType() == PgType.DATE;
         if (hasRangeOffset) {
@@ -48,6 +49,11 @@ final class WindowTranslator {
             String kind = window.getText(side);
             String direction = kind.contains("PRECEDING") ? " PRECEDING" : " FOLLOWING";
             if (kind.startsWith("EXPR")) {
+                Errors.checkSyntax(
+                        !ExpressionTranslator.containsOutsideSubqueries(
+                                window.getNode(side + "_expr"),
+                                node -> scope.names().hasColumn(String.join(".", node.getTexts("column_names")))),
+                        "a frame offset must not contain columns of its query");
                 Expr offset = ExpressionTranslator.translateExpression(window.getNode(side + "_expr"), scope);
                 boolean isSubtracted = kind.contains("PRECEDING")
                         != (hasRangeOffset && orders.getFirst().hasType("DESCENDING"));
