@@ -25,10 +25,13 @@ next fetch could look like the end of its rows, so a failed portal refuses to ru
 ## REPEATABLE READ
 
 Catalog states are immutable, so the transaction keeps the state of its first query and pins the blocks of all tables.
-Appends commute, so they need no check for conflicts. Two things cannot honour the snapshot and are refused:
+Appends commute, so they need no check for conflicts. Searches and forecasts read the newest rows and models through their
+own path, so they are refused.
 
-- DELETE commits a range of keys, which would also remove rows that others added after the snapshot.
-- Searches and forecasts read the newest rows and models through their own path.
+DELETE commits a range of keys, which would also remove rows that others added after the snapshot. It was refused until
+`load --replace` needed to check rows and then delete them. It now carries the snapshot's table version, and the commit fails
+if the table's change log has a later range that overlaps. That log is coarse and bounded, so a conflict can be spurious,
+but none is missed.
 
 SERIALIZABLE would need a record of what each transaction read. No client needs it to connect, so it is refused.
 

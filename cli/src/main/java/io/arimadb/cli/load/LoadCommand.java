@@ -8,6 +8,7 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,8 +33,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--table", required = true, paramLabel = "TABLE", description = "Created if it does not exist.")
     String table;
 
-    @Option(names = "--replace", description = "First deletes the table's rows in each file's time range.")
-    boolean replace;
+    @Mixin
+    ReplaceOptions replaceOptions;
 
     @Option(
             names = "--columns",
@@ -51,6 +52,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         options.validate();
+        replaceOptions.validate();
         checkPathsAreDistinct();
         Stopwatch stopwatch = Stopwatch.createStarted();
         // After a failure, closing the connection aborts the transaction.
@@ -67,9 +69,12 @@ public final class LoadCommand implements Callable<Integer> {
             client.connection().setAutoCommit(false);
             if (existingSchema.isEmpty()) {
                 report.add(loader.createTable());
-            } else if (replace) {
-                loader.checkHoldsOnlySeries(options.filters);
-                report.add("Deleted " + loader.deleteTimeRanges(encoders) + " rows.");
+            } else if (replaceOptions.isEnabled()) {
+                if (replaceOptions.readsStoredRows()) {
+                    // The commit then fails instead of deleting rows that were written after the check.
+                    client.connection().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+                }
+                report.add("Deleted " + loader.deleteReplacedRows(replaceOptions, encoders) + " rows.");
             }
             TableLoader.Totals totals = loader.copyRows(encoders);
             client.connection().commit();

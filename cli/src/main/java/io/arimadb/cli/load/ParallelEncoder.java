@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ParallelEncoder {
     /** Receives the encoded parts on the calling thread, in order within each file but for rows at clock changes. */
     interface Sink {
-        void accept(InputFile file, CopyBuffer rows) throws SQLException;
+        void accept(InputFile file, CopyBuffer rows) throws IOException, SQLException;
     }
 
     /** A part of the file that {@code assembler} belongs to; null after its last part. */

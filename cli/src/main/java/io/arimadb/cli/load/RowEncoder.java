@@ -83,6 +83,11 @@ final class RowEncoder {
         return keyField.source;
     }
 
+    /** Returns the index of the file's column that fills {@code tableColumn}, or {@link ColumnMapping#ABSENT}. */
+    int getSourceColumn(int tableColumn) {
+        return fields.get(tableColumn).source;
+    }
+
     ColumnType getTimeType() {
         return keyField.type;
     }

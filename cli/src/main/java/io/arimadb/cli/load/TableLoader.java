@@ -2,24 +2,32 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
 import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import io.arimadb.cli.client.Client;
-import io.arimadb.cli.client.ColumnNames;
-import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.PGCopyInputStream;
 
 /** The statements of a load. The caller runs them in one transaction. */
 record TableLoader(Client client, String table, TableSchema schema) {
@@ -30,6 +38,9 @@ record TableLoader(Client client, String table, TableSchema schema) {
             "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
     private static final byte[] COPY_TRAILER = {-1, -1};
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    /** The number of rows that can be read in the time that a query takes to start. */
+    private static final long QUERY_COST_IN_ROWS = 100_000;
 
     /** Returns the statement that it ran. */
     String createTable() throws SQLException {
@@ -46,52 +57,37 @@ record TableLoader(Client client, String table, TableSchema schema) {
         return sql;
     }
 
-    /** Refuses to replace time ranges that other series share: {@code --where} would load only one of them again. */
-    void checkHoldsOnlySeries(Map<String, String> filters) throws SQLException {
-        List<String> names = schema.columns().stream().map(Column::name).toList();
-        for (Map.Entry<String, String> filter : filters.entrySet()) {
-            int index = ColumnNames.findIndex(names, filter.getKey());
-            if (index >= 0 && hasOtherValue(names.get(index), filter.getValue())) {
-                throw new InvalidInputException(
-                        "--replace would also delete the rows of %s whose \"%s\" is not \"%s\"; omit --where, or load into another table",
-                        table, names.get(index), filter.getValue());
-            }
+    /** Returns the number of rows deleted. The connection must be in REPEATABLE READ if {@code options} read stored rows. */
+    long deleteReplacedRows(ReplaceOptions options, List<RowEncoder> encoders)
+            throws IOException, SQLException, InterruptedException {
+        Replacement replacement = new Replacement(table, schema, options, encoders);
+        KeyRangeSet ranges = replacement.findRanges();
+        if (ranges.isEmpty()) {
+            return 0;
         }
-    }
-
-    private boolean hasOtherValue(String column, String value) throws SQLException {
-        return !client.executeQuery("SELECT 1 FROM %s WHERE %s <> %s LIMIT 1"
-                        .formatted(quoteIdentifier(table), quoteIdentifier(column), quoteString(value)))
-                .rows()
-                .isEmpty();
-    }
-
-    /** Deletes the rows from each file's first time to its last, and returns their number. */
-    long deleteTimeRanges(List<RowEncoder> encoders) throws IOException, SQLException, InterruptedException {
-        Map<InputFile, LongSummaryStatistics> keysByFile = new HashMap<>();
-        ParallelEncoder.encodeFiles(
-                "Checking",
-                encoders,
-                (file, rows) -> keysByFile
-                        .computeIfAbsent(file, _ -> new LongSummaryStatistics())
-                        .combine(rows.getKeys()));
-        Column time = schema.getTimeColumn();
-        long deletedCount = 0;
-        for (LongSummaryStatistics keys : keysByFile.values()) {
-            if (keys.getCount() > 0) {
-                deletedCount += client.executeUpdate("DELETE FROM %s WHERE %s BETWEEN %s AND %s"
-                        .formatted(
-                                quoteIdentifier(table), quoteIdentifier(time.name()),
-                                quoteString(time.type().formatKey(keys.getMin())),
-                                        quoteString(time.type().formatKey(keys.getMax()))));
-            }
+        String delete = "DELETE " + formatSource(ranges.ranges());
+        if (!options.readsStoredRows()) {
+            return client.executeUpdate(delete);
         }
-        return deletedCount;
+        try (FileChannel keptRows =
+                FileChannel.open(Files.createTempFile("arimadb-load", ".copy"), READ, WRITE, DELETE_ON_CLOSE)) {
+            DataOutputStream output =
+                    new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(keptRows)));
+            output.write(COPY_HEADER);
+            for (KeyRange range : planScans(ranges)) {
+                copyStoredRows(range, row -> ranges.contains(row.getKey()) && !replacement.isReplaced(row), output);
+            }
+            output.write(COPY_TRAILER);
+            output.flush();
+            long deletedCount = client.executeUpdate(delete);
+            return deletedCount
+                    - client.getCopyManager().copyIn(formatCopyIn(), Channels.newInputStream(keptRows.position(0)));
+        }
     }
 
     /** Sends all files through one binary COPY. */
     Totals copyRows(List<RowEncoder> encoders) throws IOException, SQLException, InterruptedException {
-        CopyIn copy = client.getCopyManager().copyIn("COPY " + quoteIdentifier(table) + " FROM STDIN (FORMAT binary)");
+        CopyIn copy = client.getCopyManager().copyIn(formatCopyIn());
         LongAdder nullCount = new LongAdder();
         copy.writeToCopy(COPY_HEADER, 0, COPY_HEADER.length);
         ParallelEncoder.encodeFiles("Loading", encoders, (_, rows) -> {
@@ -100,6 +96,48 @@ record TableLoader(Client client, String table, TableSchema schema) {
         });
         copy.writeToCopy(COPY_TRAILER, 0, COPY_TRAILER.length);
         return new Totals(copy.endCopy(), nullCount.sum());
+    }
+
+    /** Returns ranges that cover {@code ranges}. A query prunes blocks by one range only, so each takes a query. */
+    private List<KeyRange> planScans(KeyRangeSet ranges) throws SQLException {
+        if (ranges.ranges().size() == 1) {
+            return ranges.ranges();
+        }
+        long rowCount = client.executeQuery("SELECT count(*) AS row_count "
+                        + formatSource(SortedKeys.joinClosestRanges(ranges.ranges(), 1)))
+                .getColumn("row_count", Long.class)
+                .getFirst();
+        return SortedKeys.joinClosestRanges(ranges.ranges(), 1 + rowCount / QUERY_COST_IN_ROWS);
+    }
+
+    private void copyStoredRows(KeyRange range, Predicate<CopyRow> condition, DataOutputStream output)
+            throws IOException, SQLException {
+        String sql = "COPY (SELECT * " + formatSource(List.of(range)) + ") TO STDOUT (FORMAT binary)";
+        try (DataInputStream input = new DataInputStream(
+                new PGCopyInputStream(client.getCopyManager().copyOut(sql)))) {
+            input.skipNBytes(COPY_HEADER.length);
+            for (CopyRow row = CopyRow.readRow(input, schema); row != null; row = CopyRow.readRow(input, schema)) {
+                if (condition.test(row)) {
+                    row.writeTo(output);
+                }
+            }
+            input.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    private String formatCopyIn() {
+        return "COPY " + quoteIdentifier(table) + " FROM STDIN (FORMAT binary)";
+    }
+
+    private String formatSource(List<KeyRange> ranges) {
+        Column time = schema.getTimeColumn();
+        return ranges.stream()
+                .map(range -> "%s BETWEEN %s AND %s"
+                        .formatted(
+                                quoteIdentifier(time.name()),
+                                quoteString(time.type().formatKey(range.firstKey())),
+                                quoteString(time.type().formatKey(range.lastKey()))))
+                .collect(joining(" OR ", "FROM " + quoteIdentifier(table) + " WHERE ", ""));
     }
 
     private static void sendBytes(ByteBuffer bytes, CopyIn copy) throws SQLException {

@@ -13,7 +13,10 @@ import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.pcollections.PSortedMap;
 
 /** Applies one transaction or compaction to the tables and the block locations. */
@@ -22,6 +25,9 @@ final class TableEditor {
     private final StateBuilder next;
     /** By table name. A tombstone carries its commit order, so all those of a transaction can be applied at its end. */
     private final ListMultimap<String, Tombstone> pendingTombstones = ArrayListMultimap.create();
+
+    /** By table name, the keys that changed after the transaction's snapshot. */
+    private final Map<String, KeyRangeSet> changedKeysByTable = new HashMap<>();
 
     TableEditor(CatalogState previous, StateBuilder next) {
         this.previous = previous;
@@ -83,6 +89,9 @@ final class TableEditor {
             case TRUNCATE -> previous.checkPrivilege(actor, table, Privilege.TRUNCATE);
             default -> previous.checkOwner(actor, table);
         }
+        if (statement.getSnapshotVersion() > 0) {
+            checkRangeIsUnchanged(statement);
+        }
         long version = table.id() == TableSnapshot.UNCOMMITTED_ID
                 ? table.version()
                 : previous.getTable(table.name()).version() + 1;
@@ -102,6 +111,18 @@ final class TableEditor {
                 next.putTable(table.withGrants(table.grants().minusAll(resolveGrants(table, statement.getRevoke()))));
             case CREATE, KIND_NOT_SET ->
                 throw new IllegalArgumentException("unexpected statement " + statement.getKindCase());
+        }
+    }
+
+    private void checkRangeIsUnchanged(TableStatement delete) {
+        KeyRangeSet changedKeys = changedKeysByTable.computeIfAbsent(
+                delete.getTableName(),
+                name -> previous.getTable(name).getRangesChangedSince(delete.getSnapshotVersion()));
+        if (changedKeys.overlaps(BlockMessages.fromMessage(delete.getDelete()))) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "a concurrent transaction wrote to table \"%s\" in a time range that this one deletes; nothing was changed, so retry"
+                            .formatted(delete.getTableName()));
         }
     }
 

@@ -42,6 +42,13 @@ public final class TableStatements {
         return startStatement(table).setDelete(BlockMessages.toMessage(range)).build();
     }
 
+    /** Like {@link #deleteRange(TableSnapshot, KeyRange)}, but fails if {@code range} changed after {@code snapshotVersion}, unless that is 0. */
+    public static TableStatement deleteRange(TableSnapshot table, KeyRange range, long snapshotVersion) {
+        return deleteRange(table, range).toBuilder()
+                .setSnapshotVersion(snapshotVersion)
+                .build();
+    }
+
     /** Only the table's owner and administrators may change its grants. A grant to the owner has no effect. */
     public static TableStatement changeGrants(TableSnapshot table, Collection<Grant> grants, boolean isGranted) {
         TableStatement.Grants.Builder message =

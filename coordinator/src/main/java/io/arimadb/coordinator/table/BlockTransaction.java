@@ -4,9 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.Futures;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -130,10 +128,6 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized long deleteRanges(String tableName, KeyRangeSet keys) {
         PendingRows pending = getPendingRows(tableName, Privilege.DELETE);
-        if (snapshot != null) {
-            throw new ArimadbException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "DELETE is not supported in REPEATABLE READ; use READ COMMITTED");
-        }
         if (keys.isEmpty()) {
             return 0;
         }
@@ -143,9 +137,15 @@ final class BlockTransaction implements Transaction {
                 .filter(statement ->
                         !statement.hasDelete() || keys.overlaps(BlockMessages.fromMessage(statement.getDelete())))
                 .toList();
-        try (SnapshotView view = createView(catalog.read().previewStatements(user, relevantStatements))) {
+        CatalogState state = snapshot != null ? snapshot.state() : catalog.read();
+        long snapshotVersion = snapshot != null && pending.table.id() != TableSnapshot.UNCOMMITTED_ID
+                ? state.getTable(tableName).version()
+                : 0;
+        try (SnapshotView view = createView(state.previewStatements(user, relevantStatements))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
-            keys.ranges().forEach(range -> statements.add(TableStatements.deleteRange(pending.table, range)));
+            keys.ranges()
+                    .forEach(range ->
+                            statements.add(TableStatements.deleteRange(pending.table, range, snapshotVersion)));
             return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }

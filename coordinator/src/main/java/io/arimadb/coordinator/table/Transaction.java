@@ -89,8 +89,8 @@ public interface Transaction extends AutoCloseable {
     void commitRestore(StoredCatalog backup);
 
     /**
-     * Makes all later views read the tables as of the first call, plus this transaction's writes. From then on
-     * {@link #deleteRanges} is refused, since its commit would also delete rows that the snapshot lacks.
+     * Makes all later views read the tables as of the first call, plus this transaction's writes. The commit
+     * then fails if another transaction has since changed a range passed to {@link #deleteRanges}.
      */
     void holdSnapshot();
 

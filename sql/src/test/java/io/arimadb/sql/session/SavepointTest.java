@@ -147,14 +147,31 @@ class SavepointTest extends SqlTestBase {
         execute("INSERT INTO t VALUES (3); SAVEPOINT a");
 
         assertThat(queryRows("SELECT ts FROM t UNION ALL TABLE u ORDER BY 1")).containsExactly("1", "1", "3");
-        for (String sql : List.of("DELETE FROM t", "SELECT * FROM arima_forecast(1, 1)")) {
-            assertSqlError("0A000", () -> execute(sql)).hasMessageContaining("REPEATABLE READ");
-            execute("ROLLBACK TO a");
-        }
+        assertSqlError("0A000", () -> execute("SELECT * FROM arima_forecast(1, 1)"))
+                .hasMessageContaining("REPEATABLE READ");
+        execute("ROLLBACK TO a");
         assertSqlError("25001", () -> execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED"));
         execute("ROLLBACK TO a; COMMIT");
         assertThat(queryRows("SELECT ts FROM t ORDER BY 1")).containsExactly("2", "3");
         assertThat(queryRows("SHOW transaction_isolation")).containsExactly("read committed");
+    }
+
+    @Test
+    void deleteInRepeatableReadConflictsOnlyWithWritesInItsRange() throws SQLException {
+        execute("CREATE TABLE t (ts bigint); INSERT INTO t VALUES (1), (3), (10)");
+        try (Connection writer = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            execute(writer, "INSERT INTO t VALUES (2)");
+            assertThat(execute("DELETE FROM t WHERE ts <= 3")).isEqualTo(2);
+            assertSqlError("40001", () -> execute("COMMIT"));
+            assertThat(queryRows("SELECT ts FROM t ORDER BY 1")).containsExactly("1", "2", "3", "10");
+
+            execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (0); TABLE t");
+            assertThat(execute("DELETE FROM t WHERE ts <= 3")).isEqualTo(4);
+            execute(writer, "INSERT INTO t VALUES (4)");
+            execute("COMMIT");
+            assertThat(queryRows("SELECT ts FROM t ORDER BY 1")).containsExactly("4", "10");
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.arimadb.testing.commands;
 
+import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,11 +10,15 @@ import io.arimadb.testing.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadCommandTest {
     private final ProcessCluster cluster = ProcessCluster.getShared();
@@ -36,7 +41,7 @@ class LoadCommandTest {
     }
 
     @Test
-    void replaceOverwritesOnlyEachFilesTimeRange() throws Exception {
+    void replaceRangeOverwritesOnlyEachFilesTimeRange() throws Exception {
         String header = "Start's Time;\"Load \"\"MW\"\"\"\n";
         loadFiles(
                         "--table load_replace",
@@ -44,7 +49,7 @@ class LoadCommandTest {
                         header + "2024-01-16 00:00+01;4\n2024-01-17 00:00+01;5\n")
                 .checkSuccess();
         String output = loadFiles(
-                        "--table load_replace --replace --time-zone Europe/Berlin",
+                        "--table load_replace --replace-range --time-zone Europe/Berlin",
                         header + "13.01.2024;1,5\n15.01.2024;3,5\n",
                         header + "17.01.2024;5,5\n")
                 .checkSuccess();
@@ -80,6 +85,87 @@ class LoadCommandTest {
         assertThat(loadFiles("--table load_north --replace --where zone=north", north, south)
                         .checkSuccess())
                 .contains("Deleted 2 rows", "Loaded 2 rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"A, B", "101, 102"})
+    void replaceKeepsSeriesThatFileLacks(String first, String second) throws Exception {
+        String table = "load_feeders_" + first;
+        String options = "--table " + table + " --replace";
+        String template = "ts,feeder,mw\n1,%1$s,%2$s\n2,%1$s,%3$s\n";
+        loadFiles(options, template.formatted(first, 1, 2)).checkSuccess();
+        assertRefusal(loadFiles(options, template.formatted(second, 3, 4)), "--series-columns feeder");
+        loadFiles(options + " --series-columns feeder", template.formatted(second, 3, 4))
+                .checkSuccess();
+        assertRefusal(loadFiles(options, template.formatted(first, 5, 6)), "--series-columns feeder");
+        assertThat(loadFiles(options + " --series-columns feeder", template.formatted(first, 5, 6))
+                        .checkSuccess())
+                .contains("Deleted 2 rows", "Loaded 2 rows");
+        assertThat(readValues(table)).containsExactly(3.0, 5.0, 4.0, 6.0);
+        loadFiles(options, template.formatted(first, 1, 2), template.formatted(second, 7, 8))
+                .checkSuccess();
+        assertThat(readValues(table)).containsExactly(1.0, 7.0, 2.0, 8.0);
+        loadFiles(options + "-range --series-columns feeder", "ts,feeder,mw\n0,%1$s,0\n3,%1$s,9\n".formatted(first))
+                .checkSuccess();
+        assertThat(readValues(table)).containsExactly(0.0, 7.0, 8.0, 9.0);
+    }
+
+    @Test
+    void replaceKeepsRowsBetweenCorrections() throws Exception {
+        String options = "--table load_corrections --replace";
+        loadFiles(options, "ts,mw\n1,1\n2,2\n3,3\n4,4\n5,5\n").checkSuccess();
+        assertThat(loadFiles(options, "ts,mw\n1,10\n5,50\n").checkSuccess()).contains("Deleted 2 rows");
+        assertThat(readValues("load_corrections")).containsExactly(10.0, 2.0, 3.0, 4.0, 50.0);
+
+        String coarser = "ts,mw\n1,7\n3,8\n5,9\n";
+        assertRefusal(loadFiles(options, coarser), "--replace-range");
+        assertThat(loadFiles(options + "-times", coarser).checkSuccess()).contains("Deleted 3 rows");
+        assertThat(readValues("load_corrections")).containsExactly(7.0, 2.0, 8.0, 4.0, 9.0);
+    }
+
+    @Test
+    void replaceRefusesToDeleteValuesOfAbsentColumn() throws Exception {
+        String options = "--table load_absent --replace";
+        loadFiles(options, "ts,mw,temperature\n1,1,\n2,2,20.5\n").checkSuccess();
+        loadFiles(options, "ts,mw\n1,3\n").checkSuccess();
+        assertRefusal(loadFiles(options, "ts,mw\n2,4\n"), "\"20.5\" in column \"temperature\"");
+        assertThat(readValues("load_absent")).containsExactly(3.0, 2.0);
+    }
+
+    /** The second case has more runs than a DELETE takes ranges. */
+    @ParameterizedTest
+    @CsvSource({"8000, 4", "25000, 3"})
+    void replacesScatteredRunsInOneTransaction(int runCount, int runLength) throws Exception {
+        String table = "load_runs_" + runCount;
+        IntPredicate isCorrected = key -> key % (2 * runLength) < runLength;
+        int rowCount = 2 * runCount * runLength;
+        loadFiles("--table " + table, formatRows(IntStream.range(0, rowCount), 1))
+                .checkSuccess();
+        assertThat(loadFiles(
+                                "--replace --table " + table,
+                                formatRows(IntStream.range(0, rowCount).filter(isCorrected), 2))
+                        .checkSuccess())
+                .contains("Deleted " + rowCount / 2 + " rows");
+        assertThat(readValues(table))
+                .isEqualTo(IntStream.range(0, rowCount)
+                        .mapToObj(key -> isCorrected.test(key) ? 2.0 : 1.0)
+                        .toList());
+    }
+
+    private static String formatRows(IntStream keys, int value) {
+        return keys.mapToObj(key -> key + "," + value + "\n").collect(joining("", "ts,mw\n", ""));
+    }
+
+    private static void assertRefusal(Programs.Result result, String expectedText) {
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains(expectedText).doesNotContain("\tat ");
+    }
+
+    private List<Double> readValues(String table) throws SQLException {
+        try (Client client = new Client(cluster.connect())) {
+            return client.executeQuery("SELECT mw FROM " + quoteIdentifier(table) + " ORDER BY ts, mw")
+                    .getColumn("mw", Double.class);
+        }
     }
 
     private Programs.Result loadFiles(String options, String... contents) throws IOException {

@@ -1,0 +1,69 @@
+package io.arimadb.cli.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.DateTimes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.TableSchema;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A row in the binary format of COPY. A null field is NULL. */
+record CopyRow(TableSchema schema, List<@Nullable ByteBuffer> fields) {
+    /** Returns null at the trailer. */
+    static @Nullable CopyRow readRow(DataInput input, TableSchema schema) throws IOException {
+        int fieldCount = input.readShort();
+        if (fieldCount < 0) {
+            return null;
+        }
+        List<@Nullable ByteBuffer> fields = new ArrayList<>(fieldCount);
+        for (int index = 0; index < fieldCount; index++) {
+            int length = input.readInt();
+            byte[] bytes = new byte[Math.max(0, length)];
+            input.readFully(bytes);
+            fields.add(length < 0 ? null : ByteBuffer.wrap(bytes));
+        }
+        return new CopyRow(schema, fields);
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Each field wraps a whole array.
+    void writeTo(DataOutput output) throws IOException {
+        output.writeShort(fields.size());
+        for (ByteBuffer field : fields) {
+            output.writeInt(field == null ? -1 : field.limit());
+            if (field != null) {
+                output.write(field.array());
+            }
+        }
+    }
+
+    long getKey() {
+        ByteBuffer field = requireNonNull(fields.get(schema.timeColumnIndex()));
+        return switch (schema.getTimeColumn().type()) {
+            case SMALLINT -> field.getShort(0);
+            case INTEGER -> field.getInt(0);
+            case DATE -> DateTimes.decodeDate(field.getInt(0));
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.decodeTimestamp(field.getLong(0));
+            default -> field.getLong(0);
+        };
+    }
+
+    List<@Nullable ByteBuffer> selectFields(List<Integer> columns) {
+        List<@Nullable ByteBuffer> selected = new ArrayList<>(columns.size());
+        columns.forEach(column -> selected.add(fields.get(column)));
+        return selected;
+    }
+
+    String formatField(int column) {
+        ByteBuffer field = fields.get(column);
+        PgType type = ColumnTypes.toPgType(schema.columns().get(column).type());
+        return field == null ? "NULL" : type.formatText(type.decodeBinary(field.duplicate()), ZoneOffset.UTC);
+    }
+}

@@ -1,0 +1,44 @@
+package io.arimadb.cli.load;
+
+import io.arimadb.cli.client.InvalidInputException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Which stored rows {@code load} deletes. Each of the three flags deletes more than the one before, and overrides it. */
+final class ReplaceOptions {
+    @Option(
+            names = "--replace",
+            description = "Replaces the rows at the files' times. Refused if it would delete data that the files lack.")
+    boolean replacesMatchingRows;
+
+    @Option(names = "--replace-times", description = "First deletes all rows at the files' times.")
+    boolean replacesTimes;
+
+    @Option(
+            names = "--replace-range",
+            description = "First deletes all rows from each file's earliest time to its latest.")
+    boolean replacesRange;
+
+    @Option(
+            names = "--series-columns",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "The table's columns that identify a series. Replacing keeps the series that the files lack.")
+    List<String> seriesColumns = new ArrayList<>();
+
+    boolean isEnabled() {
+        return replacesMatchingRows || replacesTimes || replacesRange;
+    }
+
+    /** Returns whether the result depends on the stored rows. */
+    boolean readsStoredRows() {
+        return isEnabled() && (!replacesRange || !seriesColumns.isEmpty());
+    }
+
+    void validate() {
+        if (!isEnabled() && !seriesColumns.isEmpty()) {
+            throw new InvalidInputException("--series-columns requires --replace, --replace-times or --replace-range");
+        }
+    }
+}

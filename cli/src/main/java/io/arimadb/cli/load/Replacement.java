@@ -1,0 +1,202 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadOptions.formatOption;
+import static io.arimadb.sql.type.TextValues.quoteForMessage;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.io.ByteStreams;
+import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.InputFile;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TableSchema;
+import java.io.ByteArrayInputStream;
+import java.io.DataInput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which stored rows the files replace. A DELETE takes only ranges of time, so the others in them are reinserted. */
+final class Replacement {
+    /** Fits in one DELETE statement and one catalog record, whatever the lengths of the names. */
+    private static final int MAX_RANGE_COUNT = 20_000;
+
+    /** An upper bound of the heap that the keys of a row take while they are sorted. */
+    private static final int BYTES_PER_ROW = 100;
+
+    private static final int BYTES_PER_LABEL = 640;
+
+    /** The files' rows that have one label: one combination of values in {@link #labelColumns}. */
+    private static final class Series {
+        final Set<InputFile> files = new HashSet<>();
+        final LongStream.Builder unsortedKeys = LongStream.builder();
+
+        @Nullable
+        SortedKeys keys;
+
+        SortedKeys getKeys() {
+            if (keys == null) {
+                keys = new SortedKeys(unsortedKeys.build());
+            }
+            return keys;
+        }
+    }
+
+    private final String table;
+    private final TableSchema schema;
+    private final ReplaceOptions options;
+    private final List<Integer> labelColumns;
+    private final List<Integer> absentColumns;
+    private final Map<InputFile, LongSummaryStatistics> extentsByFile = new HashMap<>();
+    private final Map<List<@Nullable ByteBuffer>, Series> seriesByLabel = new HashMap<>();
+    private final Series allRows = new Series();
+    private final long maxStep;
+    private long rowCount;
+
+    /** Reads all files once. */
+    Replacement(String table, TableSchema schema, ReplaceOptions options, List<RowEncoder> encoders)
+            throws IOException, SQLException, InterruptedException {
+        this.table = table;
+        this.schema = schema;
+        this.options = options;
+        List<String> names = schema.columns().stream().map(Column::name).toList();
+        labelColumns = options.seriesColumns.isEmpty()
+                ? encoders.stream()
+                        .flatMap(encoder -> LabelColumns.findLabelColumns(encoder, schema).stream())
+                        .distinct()
+                        .toList()
+                : options.seriesColumns.stream()
+                        .map(name -> ColumnNames.getIndex(names, name, table))
+                        .toList();
+        absentColumns = IntStream.range(0, names.size())
+                .filter(column ->
+                        encoders.stream().anyMatch(encoder -> encoder.getSourceColumn(column) == ColumnMapping.ABSENT))
+                .boxed()
+                .toList();
+        if (!options.seriesColumns.isEmpty()
+                && labelColumns.stream()
+                        .anyMatch(column -> absentColumns.contains(column) || column == schema.timeColumnIndex())) {
+            throw new InvalidInputException(
+                    "--series-columns must name columns that every file has, other than the time column, but is %s",
+                    options.seriesColumns);
+        }
+        ParallelEncoder.encodeFiles("Checking", encoders, this::addRows);
+        maxStep = allRows.getKeys().findMaxStep();
+    }
+
+    /** Returns the ranges to delete. */
+    KeyRangeSet findRanges() {
+        return options.replacesRange
+                ? getExtents()
+                : new KeyRangeSet(SortedKeys.joinClosestRanges(allRows.getKeys().findRuns(maxStep), MAX_RANGE_COUNT));
+    }
+
+    /**
+     * Returns whether the files replace a stored row in {@link #findRanges}. Call it once for each.
+     *
+     * @throws InvalidInputException if --replace would lose data, or mix two intervals
+     */
+    boolean isReplaced(CopyRow row) {
+        long key = row.getKey();
+        Series series = seriesByLabel.get(row.selectFields(labelColumns));
+        Series scope = options.seriesColumns.isEmpty() ? allRows : series;
+        if (scope == null) {
+            return false;
+        }
+        if (options.replacesRange) {
+            return scope.files.stream()
+                    .map(file -> requireNonNull(extentsByFile.get(file)))
+                    .anyMatch(extent -> extent.getMin() <= key && key <= extent.getMax());
+        }
+        boolean isAtFileTime = scope.getKeys().contains(key);
+        if (options.replacesTimes) {
+            return isAtFileTime;
+        }
+        if (isAtFileTime) {
+            checkHasReplacement(row, series);
+        } else if (scope.getKeys().isBetweenNeighbors(key, maxStep)) {
+            throw new InvalidInputException(
+                    "--replace would mix two intervals: %s lies between two consecutive times of the files. To delete all rows from each file's earliest time to its latest, pass --replace-range; to keep the rows between the files' times, pass --replace-times",
+                    describeRow(row));
+        }
+        return isAtFileTime;
+    }
+
+    private void checkHasReplacement(CopyRow row, @Nullable Series series) {
+        for (int column : absentColumns) {
+            if (row.fields().get(column) != null) {
+                throw new InvalidInputException(
+                        "--replace would also delete the value %s in column \"%s\" of %s, since a file lacks that column. Add it to the file; or to delete all rows at the files' times, pass --replace-times",
+                        quoteForMessage(row.formatField(column)), getColumnName(column), describeRow(row));
+            }
+        }
+        if (series == null || !series.getKeys().matchOccurrence(row.getKey())) {
+            String names = labelColumns.isEmpty() || !options.seriesColumns.isEmpty()
+                    ? "COLUMN,..."
+                    : getColumnName(labelColumns.getFirst());
+            throw new InvalidInputException(
+                    "--replace would also delete %s, which no row of the files replaces. If it belongs to another series, keep it by naming the columns that identify a series, such as %s; to delete all rows at the files' times, pass --replace-times",
+                    describeRow(row), formatOption("--series-columns", names));
+        }
+    }
+
+    private void addRows(InputFile file, CopyBuffer rows) throws IOException {
+        extentsByFile.computeIfAbsent(file, _ -> new LongSummaryStatistics()).combine(rows.getKeys());
+        if (!options.readsStoredRows()) {
+            return;
+        }
+        ByteBuffer bytes = rows.getBytes();
+        ByteArrayInputStream stream = new ByteArrayInputStream(bytes.array(), bytes.arrayOffset(), bytes.limit());
+        DataInput input = ByteStreams.newDataInput(stream);
+        while (stream.available() > 0) {
+            CopyRow row = requireNonNull(CopyRow.readRow(input, schema));
+            Series series = seriesByLabel.computeIfAbsent(row.selectFields(labelColumns), _ -> new Series());
+            series.files.add(file);
+            if (!options.replacesRange) {
+                series.unsortedKeys.add(row.getKey());
+                allRows.unsortedKeys.add(row.getKey());
+                rowCount++;
+            }
+        }
+        long byteCount = rowCount * BYTES_PER_ROW + (long) seriesByLabel.size() * BYTES_PER_LABEL;
+        if (byteCount > Runtime.getRuntime().maxMemory() || rowCount > Integer.MAX_VALUE / 2) {
+            throw new InvalidInputException(
+                    "the heap is too small to match more than %d rows with those of %s. Load fewer files at once, or raise -Xmx in ARIMADB_JAVA_OPTIONS; to delete all rows from each file's earliest time to its latest, pass --replace-range",
+                    rowCount, table);
+        }
+    }
+
+    private KeyRangeSet getExtents() {
+        return new KeyRangeSet(extentsByFile.values().stream()
+                .filter(extent -> extent.getCount() > 0)
+                .map(extent -> new KeyRange(extent.getMin(), extent.getMax()))
+                .toList());
+    }
+
+    private String describeRow(CopyRow row) {
+        return "the row of %s at %s%s"
+                .formatted(
+                        table,
+                        row.formatField(schema.timeColumnIndex()),
+                        labelColumns.stream()
+                                .map(column -> " with \"%s\" = %s"
+                                        .formatted(getColumnName(column), quoteForMessage(row.formatField(column))))
+                                .collect(joining(",")));
+    }
+
+    private String getColumnName(int column) {
+        return schema.columns().get(column).name();
+    }
+}
