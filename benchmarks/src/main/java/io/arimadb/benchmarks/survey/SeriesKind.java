@@ -4,8 +4,10 @@ import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
-/** The generated series of a survey. All but {@link #ZERO_START} equal those of {@code arima_generate}. */
+/** The generated series of a survey. All but {@link #ZERO_START} and {@link #LEVEL_SHIFTS} equal those of {@code arima_generate}. */
 enum SeriesKind implements SeriesSource {
     NOISE(List.of(), 0, List.of(), 0),
     /** White noise after 10 zeros, on which the minimum of an over-differenced order is on the invertibility bound. */
@@ -18,7 +20,11 @@ enum SeriesKind implements SeriesSource {
     RANDOM_WALK(List.of(), 1, List.of(), 0),
     TREND(List.of(), 1, List.of(), 0.1),
     LOAD(List.of(0.8), 0, List.of(), 0),
-    TWICE_INTEGRATED(List.of(), 2, List.of(), 0);
+    TWICE_INTEGRATED(List.of(), 2, List.of(), 0),
+    /** An AR root next to -1. */
+    ALTERNATING(List.of(-0.99999), 0, List.of(), 0),
+    /** A stationary series plus a few steps of up to 1e5 standard deviations. */
+    LEVEL_SHIFTS(List.of(0.4), 0, List.of(0.3), 0);
 
     private static final int LEADING_ZERO_COUNT = 10;
 
@@ -46,7 +52,20 @@ enum SeriesKind implements SeriesSource {
         if (this == ZERO_START) {
             Arrays.fill(values, 0, Math.min(rowCount, LEADING_ZERO_COUNT), 0);
         }
+        if (this == LEVEL_SHIFTS) {
+            addLevelShifts(values, new SplittableRandom(seed));
+        }
         return values;
+    }
+
+    private static void addLevelShifts(double[] values, RandomGenerator random) {
+        double scale = StrictMath.pow(10, random.nextDouble(1, 5));
+        for (int remainingCount = random.nextInt(1, 8); remainingCount > 0; remainingCount--) {
+            double shift = scale * random.nextGaussian();
+            for (int row = random.nextInt(values.length); row < values.length; row++) {
+                values[row] += shift;
+            }
+        }
     }
 
     @Override

@@ -1,12 +1,17 @@
 package io.arimadb.benchmarks.survey;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -20,13 +25,11 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One series, whose {@code orders} are fitted sequentially and with each of {@code chunkRowCounts}. */
+/** One series, whose {@code orders} are fitted sequentially and in chunks, with each of {@code chunkRowCounts}. */
 record SurveyCase(
         SeriesSource source,
         double[] values,
@@ -36,6 +39,9 @@ record SurveyCase(
         FitOptions options) {
     /** The relative excess over a nested order's SSE that the optimizer's step tolerance and rounding explain. */
     private static final double NESTING_TOLERANCE = 1e-9;
+
+    private static final double STANDARD_ERROR_TOLERANCE = 1e-3;
+    private static final double MIN_AR_GAIN = 1e-6;
 
     /** Exactly one component is null. */
     private record Outcome(
@@ -60,29 +66,28 @@ record SurveyCase(
     }
 
     void run(SurveyReport report) {
-        List<LocalSeries> layouts =
-                chunkRowCounts.stream().map(this::createLayout).toList();
+        chunkRowCounts.forEach(chunkRowCount -> runChunking(report, chunkRowCount));
+    }
+
+    private void runChunking(SurveyReport report, int chunkRowCount) {
+        LocalSeries chunks = createLayout(chunkRowCount);
         MemorySegment rows = MemorySegment.ofArray(values);
-        Map<LocalSeries, Estimator> sequentialEstimators = Maps.toMap(layouts, _ -> new Estimator(options));
-        Map<LocalSeries, Estimator> estimators = Maps.toMap(layouts, _ -> new Estimator(options));
+        Estimator sequentialEstimator = new Estimator(options);
+        Estimator chunkedEstimator = new Estimator(options);
         List<FittedModel> models = new ArrayList<>();
         for (Order order : OrderList.parse(orders)) {
-            for (LocalSeries layout : layouts) {
-                Outcome sequential = Outcome.of(() ->
-                        requireNonNull(sequentialEstimators.get(layout)).fitOrderSequentially(rows, layout, order));
-                if (layout.equals(layouts.getFirst())) {
-                    recordFit(report, order, sequential);
-                    if (sequential.model != null) {
-                        models.add(sequential.model);
-                    }
-                }
-                Outcome chunked = Outcome.of(
-                        () -> requireNonNull(estimators.get(layout)).fitOrder(layout, order, FitListener.NONE));
-                comparePair(report, order, sequential, chunked, layout.getChunkRowCount(0));
+            Outcome sequential = Outcome.of(() -> sequentialEstimator.fitOrderSequentially(rows, chunks, order));
+            Outcome chunked = Outcome.of(() -> chunkedEstimator.fitOrder(chunks, order, FitListener.NONE));
+            recordFit(report, order, sequential, chunkRowCount);
+            comparePair(report, order, sequential, chunked, chunkRowCount);
+            if (chunked.model != null) {
+                models.add(chunked.model);
+                checkStandardErrors(report, chunked.model, chunkRowCount);
             }
         }
         if (options.initialValues() != FitOptions.InitialValues.ZERO) {
-            Lists.cartesianProduct(models, models).forEach(pair -> checkNesting(report, pair.get(0), pair.get(1)));
+            Lists.cartesianProduct(models, models)
+                    .forEach(pair -> checkNesting(report, pair.get(0), pair.get(1), chunkRowCount));
         }
     }
 
@@ -94,7 +99,7 @@ record SurveyCase(
                 .toList());
     }
 
-    private void recordFit(SurveyReport report, Order order, Outcome outcome) {
+    private void recordFit(SurveyReport report, Order order, Outcome outcome, int chunkRowCount) {
         if (outcome.failure != null && outcome.failure.getCode() == ErrorCode.INVALID_SERIES) {
             report.recordRefusal();
             return;
@@ -102,7 +107,7 @@ record SurveyCase(
         report.recordFit(source.allowsFailures());
         if (outcome.failure != null) {
             Finding finding = source.allowsFailures() ? Finding.ALLOWED_FAILURE : Finding.FAILURE;
-            report.recordFinding(finding, outcome.describe(), formatCommand(order.toString(), chunkRowCounts));
+            report.recordFinding(finding, outcome.describe(), formatCommand(order.toString(), chunkRowCount));
         }
     }
 
@@ -116,7 +121,7 @@ record SurveyCase(
                     isOneSided ? Finding.ONLY_ONE_COMPLETES : Finding.DIFFERENCE,
                     "error %.1e%n  sequential: %s%n  chunked: %s"
                             .formatted(error, sequential.describe(), chunked.describe()),
-                    formatCommand(order.toString(), List.of(chunkRowCount)));
+                    formatCommand(order.toString(), chunkRowCount));
         }
     }
 
@@ -133,13 +138,39 @@ record SurveyCase(
         return actual == expected ? 0 : Math.abs(actual / expected - 1);
     }
 
-    private void checkNesting(SurveyReport report, FittedModel model, FittedModel nested) {
+    /** The reference is the Hessian of the rows in compensated arithmetic. Standard errors on the boundary are unreliable. */
+    private void checkStandardErrors(SurveyReport report, FittedModel model, int chunkRowCount) {
+        // Rounding the AR coefficients to doubles then changes the Hessian by the mean.
+        boolean isMeanIllConditioned = model.hasMean() && IntStream.range(0, model.order().factors().size())
+                .mapToDouble(i -> 1 - Arrays.stream(model.getArCoefficients(i)).sum()).reduce(1, (left, right) -> left * right) < MIN_AR_GAIN;
+        if (model.atBoundary() || isMeanIllConditioned) {
+            return;
+        }
+        Evaluation rows = new SequentialObjective(MemorySegment.ofArray(values), model.order())
+                .evaluate(DoubleDoubles.fromDoubles(model.coefficients()), DerivativeOrder.HESSIAN, Precision.COMPENSATED);
+        double[] expected = StandardErrors.compute(
+                new Quadratic(rows.preciseSse(), rows.preciseGradient(), rows.preciseHessian()),
+                values.length - model.order().getDifferencingLag());
+        double error = IntStream.range(0, expected.length)
+                .filter(i -> Double.compare(model.standardErrors()[i], expected[i]) != 0)
+                .mapToDouble(i -> computeError(model.standardErrors()[i], expected[i]))
+                .max()
+                .orElse(0);
+        if (!(error <= STANDARD_ERROR_TOLERANCE)) {
+            report.recordFinding(
+                    Finding.WRONG_STANDARD_ERROR,
+                    "a standard error of %s is off by %.1e".formatted(model.order(), error),
+                    formatCommand(model.order().toString(), chunkRowCount));
+        }
+    }
+
+    private void checkNesting(SurveyReport report, FittedModel model, FittedModel nested, int chunkRowCount) {
         double excess = model.sumOfSquares() / nested.sumOfSquares() - 1;
         if (excess > NESTING_TOLERANCE && containsOrder(model.order(), nested.order())) {
             report.recordFinding(
                     Finding.ABOVE_NESTED_ORDER,
                     "SSE of %s exceeds that of %s by %.1e".formatted(model.order(), nested.order(), excess),
-                    formatCommand(nested.order() + ";" + model.order(), chunkRowCounts));
+                    formatCommand(nested.order() + ";" + model.order(), chunkRowCount));
         }
     }
 
@@ -154,7 +185,7 @@ record SurveyCase(
                 });
     }
 
-    private String formatCommand(String orderList, List<Integer> rowCounts) {
+    private String formatCommand(String orderList, int chunkRowCount) {
         return "bin/arimadb bench survey --cases 1 %s --seed %d --min-rows %d --max-rows %d --orders '%s' --chunk-rows %s --initial-values %s"
                 .formatted(
                         source.formatOption(),
@@ -162,7 +193,7 @@ record SurveyCase(
                         values.length,
                         values.length,
                         orderList,
-                        rowCounts.stream().map(String::valueOf).collect(Collectors.joining(",")),
+                        chunkRowCount,
                         options.initialValues());
     }
 }

@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 /** Compares chunked and sequential fits of random cases in this process. A case depends only on its seed and the options. */
 @Command(
         name = "survey",
-        description = "Checks that chunked and sequential fits agree, complete and are no worse than nested orders."
+        description = "Checks that chunked and sequential fits agree, complete, are no worse than nested orders"
+ + " and have the standard errors of the rows."
                 + " Prints a command that reproduces each finding, and exits with 1 if a target is missed.")
 public final class SurveyCommand implements Callable<Integer> {
     private static final List<Integer> PERIODS = List.of(4, 7, 12, 24, 48);

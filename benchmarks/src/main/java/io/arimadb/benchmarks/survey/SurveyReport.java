@@ -17,7 +17,8 @@ final class SurveyReport {
         FAILURE,
         /** The sequential fit failed on another series. */
         ALLOWED_FAILURE,
-        ABOVE_NESTED_ORDER
+        ABOVE_NESTED_ORDER,
+        WRONG_STANDARD_ERROR
     }
 
     private final Multiset<Finding> findings = EnumMultiset.create(Finding.class);

@@ -16,6 +16,9 @@ class SurveyCommandTest {
                 "--cases 1 --kinds AR --seed 2 --min-rows 3000 --max-rows 3000 --orders (4,2,5) --chunk-rows 250",
                 "--cases 1 --kinds TREND --seed 5 --min-rows 3e4 --max-rows 3e4 --orders (4,0,2) --chunk-rows 2500",
                 "--cases 1 --kinds NEAR_UNIT_MA --seed 806471 --min-rows 39270 --max-rows 39270 --orders (5,1,5) --chunk-rows 827",
+                "--cases 1 --kinds TREND --seed 703028 --min-rows 66446 --max-rows 66446 --orders (3,0,2..3) --chunk-rows 66446",
+                "--cases 1 --kinds ALTERNATING --min-rows 3e5 --max-rows 3e5 --orders (0,1,3..5) --chunk-rows 300000",
+                "--cases 1 --kinds NEAR_UNIT_MA --seed 2100179 --min-rows 30635 --max-rows 30635 --orders (0,1,5) --chunk-rows 140",
                 "--cases 1 --kinds TWICE_INTEGRATED --min-rows 2e4 --max-rows 2e4 --orders (0,0,5) --chunk-rows 1666"
             })
     void meetsEveryTarget(String arguments) {

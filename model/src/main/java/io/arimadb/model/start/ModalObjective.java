@@ -61,36 +61,59 @@ final class ModalObjective {
         return Mode.findAll(Arrays.copyOfRange(coefficients, factor.p(), factor.p() + factor.q()));
     }
 
-    Accuracy getAccuracy(List<Mode> modes, int lagCount) {
+    /** {@code sumOfSquares} is that at the modes, or not finite if it is unknown. */
+    Accuracy getAccuracy(List<Mode> modes, double sumOfSquares, int lagCount) {
         double decay = Double.POSITIVE_INFINITY;
         for (Mode mode : modes) {
             boolean cancels = !(mode.getDecayRate() * summary.getRowCount() >= MIN_SERIES_DECAY);
-            decay = Math.min(decay, cancels ? 0 : Math.max(getLagDecay(mode, lagCount), getEnergyDecay(mode)));
+            decay = Math.min(
+                    decay, cancels ? 0 : Math.max(getLagDecay(mode, sumOfSquares, lagCount), getEnergyDecay(mode)));
         }
         return Accuracy.ofDecay(decay);
     }
 
+    /** Evaluates twice if the first result shows that the energies suit a mode better than the lags. */
     Quadratic evaluate(double[] coefficients, List<Mode> modes) {
+        List<Mode> lagModes = selectLagModes(modes, Double.POSITIVE_INFINITY);
+        Quadratic sumOfSquares = evaluateForm(coefficients, modes, lagModes);
+        List<Mode> remainingLagModes = selectLagModes(modes, sumOfSquares.value());
+        return remainingLagModes.equals(lagModes) ? sumOfSquares : evaluateForm(coefficients, modes, remainingLagModes);
+    }
+
+    private Quadratic evaluateForm(double[] coefficients, List<Mode> modes, List<Mode> lagModes) {
         List<PowerSums> sums = new ArrayList<>();
         for (Mode mode : modes) {
-            sums.add(mode.imaginaryDistance() > 0 ? sums.getLast() : computeSums(mode));
+            if (mode.imaginaryDistance() > 0) {
+                sums.add(sums.getLast());
+            } else if (lagModes.contains(mode)) {
+                sums.add(PowerSums.fromLags(summary, mode, form.getArLag()));
+            } else {
+                sums.add(PowerSums.fromEnergies(summary, energies.get(), mode, form.getArLag()));
+            }
         }
         return form.evaluate(coefficients, modes, sums);
     }
 
-    private PowerSums computeSums(Mode mode) {
-        Accuracy ofLags = Accuracy.ofDecay(getLagDecay(mode, summary.getLagCount()));
-        Accuracy ofEnergies = Accuracy.ofDecay(getEnergyDecay(mode));
-        boolean usesLags = ofLags == ofEnergies
-                ? ofLags != Accuracy.EXACT || PowerSums.getTermCount(summary, mode) <= MAX_CHEAP_TERM_COUNT
-                : ofLags.isAtLeast(ofEnergies);
-        return usesLags
-                ? PowerSums.fromLags(summary, mode, form.getArLag())
-                : PowerSums.fromEnergies(summary, energies.get(), mode, form.getArLag());
+    /** Returns the modes whose sums come from the lags instead of the energies. */
+    private List<Mode> selectLagModes(List<Mode> modes, double sumOfSquares) {
+        return modes.stream()
+                .filter(mode -> {
+                    Accuracy ofLags = Accuracy.ofDecay(getLagDecay(mode, sumOfSquares, summary.getLagCount()));
+                    Accuracy ofEnergies = Accuracy.ofDecay(getEnergyDecay(mode));
+                    return ofLags == ofEnergies
+                            ? ofLags != Accuracy.EXACT || PowerSums.getTermCount(summary, mode) <= MAX_CHEAP_TERM_COUNT
+                            : ofLags.isAtLeast(ofEnergies);
+                })
+                .toList();
     }
 
-    private double getLagDecay(Mode mode, int lagCount) {
-        return summary.isWhole() ? Double.POSITIVE_INFINITY : LAG_DECAY_FACTOR * mode.getDecayRate() * lagCount;
+    /** On an integrated series the omitted lagged products exceed SSE many times, and the mode must decay by that first. */
+    private double getLagDecay(Mode mode, double sumOfSquares, int lagCount) {
+        if (summary.isWhole()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double ratio = Math.abs(summary.getProducts()[summary.getLagCount() - 1] / sumOfSquares);
+        return LAG_DECAY_FACTOR * (mode.getDecayRate() * lagCount - (ratio > 1 ? StrictMath.log(ratio) : 0));
     }
 
     private static double getEnergyDecay(Mode mode) {

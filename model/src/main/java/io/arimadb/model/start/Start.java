@@ -1,29 +1,23 @@
 package io.arimadb.model.start;
 
-import io.arimadb.model.Order;
-import java.util.Map;
-
 /**
- * Where the iteration on the rows starts.
+ * A point from which the optimizer runs.
  *
  * @param point in the coordinates of {@link SummaryLevels#getTransform}
- * @param lagCount the level of the summary on which it was found
- * @param isExact whether it is known to be a minimum of the rows, with that {@code sumOfSquares}
- * @param isTied whether its sum of squares equals a nested order's minimum, as on a ridge of cancelling AR and MA roots
- * @param passCounts the passes over the canonical tiles that led to it, by the order that they fitted
+ * @param sumOfSquares not finite if it is unknown
+ * @param lagCount the level of the summary on which it was found, or 0 for the zero start
+ * @param isMinimum whether it is known to be a minimum of its order on the rows, with that {@code sumOfSquares}
  */
-public record Start(
-        double[] point,
-        double sumOfSquares,
-        int lagCount,
-        boolean isExact,
-        boolean isTied,
-        Map<Order, Integer> passCounts) {
-    public int getPassCount() {
-        return passCounts.values().stream().mapToInt(Integer::intValue).sum();
+public record Start(double[] point, double sumOfSquares, int lagCount, boolean isMinimum) {
+    /** Sums of squares are equal if their log-likelihoods differ by less. */
+    private static final double MIN_LIKELIHOOD_GAIN = 1e-6;
+
+    /** Returns zero coefficients and the sample mean. */
+    static Start ofZero(int dimension) {
+        return new Start(new double[dimension], Double.POSITIVE_INFINITY, 0, false);
     }
 
-    Start withPassCounts(Map<Order, Integer> counts) {
-        return new Start(point, sumOfSquares, lagCount, isExact, isTied, Map.copyOf(counts));
+    public boolean isMeasurablyAbove(double otherSumOfSquares, long rowCount) {
+        return rowCount * (sumOfSquares - otherSumOfSquares) > 2 * MIN_LIKELIHOOD_GAIN * sumOfSquares;
     }
 }

@@ -10,12 +10,12 @@ import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 
 /**
- * Computes the {@link FilterEnergies} of a chunk, a segment of all lanes at a time. A filter that hardly decays within a
- * segment is not run: its sums are interpolated from those of a few Chebyshev nodes. No operation crosses lanes, so the
+ * Computes the {@link FilterEnergies} of a chunk, a tile of all lanes at a time. A filter that hardly decays within a
+ * tile is not run: its sums are interpolated from those of a few Chebyshev nodes. No operation crosses lanes, so the
  * bits do not depend on the hardware's vector width.
  */
 final class EnergyKernel {
-    private static final int SEGMENT_LENGTH = 2048;
+    private static final int TILE_LENGTH = 2048;
 
     /** Nine chains of multiply-adds hide their latency, and fit in the registers of AVX2. */
     private static final int FILTERS_PER_LOOP = 3;
@@ -32,13 +32,13 @@ final class EnergyKernel {
             .mapToObj(EnergyKernel::computeWeights)
             .toArray(double[][]::new);
 
-    private static final double[] SEGMENT_POWERS = FilterEnergies.computePowers(SEGMENT_LENGTH);
+    private static final double[] TILE_POWERS = FilterEnergies.computePowers(TILE_LENGTH);
 
-    private final double[] segment = new double[SEGMENT_LENGTH * LANE_COUNT];
+    private final double[] tile = new double[TILE_LENGTH * LANE_COUNT];
     private final double[] energies = new double[FILTER_COUNT * LANE_COUNT];
     private final double[] heads = new double[energies.length];
     private final double[] tails = new double[energies.length];
-    private final FilterEnergies segmentEnergies = FilterEnergies.createEmpty();
+    private final FilterEnergies tileEnergies = FilterEnergies.createEmpty();
 
     private EnergyKernel() {}
 
@@ -52,11 +52,11 @@ final class EnergyKernel {
         Arrays.setAll(lanes, _ -> FilterEnergies.createEmpty());
         double[][] lanePowers = new double[LANE_COUNT][ROOT_COUNT];
         Arrays.stream(lanePowers).forEach(powers -> Arrays.fill(powers, 1));
-        for (int step = 0; step < chunk.getLaneLength(); step += SEGMENT_LENGTH) {
-            int length = Math.min(SEGMENT_LENGTH, chunk.getLaneLength() - step);
-            chunk.readLanes(step, length, segment);
+        for (int step = 0; step < chunk.getLaneLength(); step += TILE_LENGTH) {
+            int length = Math.min(TILE_LENGTH, chunk.getLaneLength() - step);
+            chunk.readLanes(step, length, tile);
             runFilters(length);
-            double[] powers = length == SEGMENT_LENGTH ? SEGMENT_POWERS : FilterEnergies.computePowers(length);
+            double[] powers = length == TILE_LENGTH ? TILE_POWERS : FilterEnergies.computePowers(length);
             for (int lane = 0; lane < LANE_COUNT; lane++) {
                 lanes[lane].append(collectLane(lane), lanePowers[lane], powers);
             }
@@ -68,7 +68,7 @@ final class EnergyKernel {
         }
         double[] remainder = chunk.readRows(chunk.getLaneLength() * LANE_COUNT, chunk.getEndRow());
         for (int row = 0; row < remainder.length; row++) {
-            segment[row * LANE_COUNT] = remainder[row];
+            tile[row * LANE_COUNT] = remainder[row];
         }
         runFilters(remainder.length);
         lanes[0].append(collectLane(0), totalPowers, FilterEnergies.computePowers(remainder.length));
@@ -98,8 +98,8 @@ final class EnergyKernel {
         DoubleVector energy1 = tail0;
         DoubleVector energy2 = tail0;
         for (int step = 0; step < length; step++) {
-            DoubleVector forward = DoubleVector.fromArray(SPECIES, segment, step * LANE_COUNT + lane);
-            DoubleVector backward = DoubleVector.fromArray(SPECIES, segment, (length - 1 - step) * LANE_COUNT + lane);
+            DoubleVector forward = DoubleVector.fromArray(SPECIES, tile, step * LANE_COUNT + lane);
+            DoubleVector backward = DoubleVector.fromArray(SPECIES, tile, (length - 1 - step) * LANE_COUNT + lane);
             tail0 = tail0.fma(root0, forward);
             tail1 = tail1.fma(root1, forward);
             tail2 = tail2.fma(root2, forward);
@@ -124,17 +124,17 @@ final class EnergyKernel {
 
     /** The half energy follows from the output's energy, whose terms do not cancel. */
     private FilterEnergies collectLane(int lane) {
-        double[] halfEnergies = segmentEnergies.halfEnergies();
-        double[] nodeTails = segmentEnergies.tails();
+        double[] halfEnergies = tileEnergies.halfEnergies();
+        double[] nodeTails = tileEnergies.tails();
         expandToNodes(energies, lane, halfEnergies);
-        expandToNodes(heads, lane, segmentEnergies.heads());
+        expandToNodes(heads, lane, tileEnergies.heads());
         expandToNodes(tails, lane, nodeTails);
         for (int node = 0; node < ROOT_COUNT; node++) {
             double distance = FilterEnergies.getDistance(node);
             double nextOutput = nodeTails[node] - distance * nodeTails[node];
             halfEnergies[node] = (distance * (2 - distance) * halfEnergies[node] + nextOutput * nextOutput) / 2;
         }
-        return segmentEnergies;
+        return tileEnergies;
     }
 
     /** Interpolates the differences from the slowest filter, so that the weights' rounding does not bias the sums. */

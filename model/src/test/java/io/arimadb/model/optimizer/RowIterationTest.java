@@ -21,6 +21,7 @@ import io.arimadb.model.start.SummaryLevels;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -29,9 +30,9 @@ class RowIterationTest {
     private static final Order ORDER = Order.of(2, 0, 0);
 
     private final double[] values = TestSeries.simulateArma(20_000, 1, List.of(1.49, -0.495), List.of());
-    private final ChunkedSeries tiles = LocalSeries.of(values, 1);
-    private final SummaryLevels levels = new SummaryLevels(tiles, ORDER, false);
-    private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false)).findStart(tiles, ORDER);
+    private final ChunkedSeries series = LocalSeries.of(values, 1);
+    private final SummaryLevels levels = new SummaryLevels(series, ORDER, false);
+    private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false)).chooseStarts(series, ORDER, Map.of()).candidates().getFirst();
     private final List<Precision> precisions = new ArrayList<>();
     private final List<DerivativeOrder> derivativeOrders = new ArrayList<>();
 
@@ -89,15 +90,7 @@ class RowIterationTest {
                     exact.lastResiduals(),
                     precision == DOUBLE ? boundaryMismatch : 0);
         };
-        RowIteration.Result result = RowIteration.minimize(
-                _ -> objective,
-                values.length,
-                levels.getTransform(),
-                point,
-                levels.getHessianSource(start),
-                FitListener.NONE,
-                RowIteration.MAX_STEP_COUNT,
-                confirmation);
+        RowIteration.Result result = new RowIteration(_ -> objective, values.length, FitListener.NONE).minimize(levels.getTransform(), point, levels.getHessianSource(start), RowIteration.MAX_STEP_COUNT, confirmation);
         assertThat(result.converged()).isTrue();
         return result.point();
     }

@@ -15,7 +15,6 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,17 +56,17 @@ class StartingRuleTest {
     }
 
     @Test
-    void startIsIndependentOfTheOtherOrders() {
+    void fitIsIndependentOfTheOtherOrders() {
         double[] values = simulateAr1(1_200_000, 1);
         Order order = Order.of(2, 2, 2);
-        ChunkedSeries usedTiles = LocalSeries.of(values, 3);
-        StartingRule usedRule = new StartingRule(FitOptions.DEFAULT);
-        OrderList.parse("(3,1..2,2); (1,2,3); (0,1,1)(0,0,1)[48]")
-                .forEach(other -> usedRule.findStart(usedTiles, other));
+        LocalSeries usedSeries = LocalSeries.of(values, 3);
+        Estimator usedEstimator = new Estimator(FitOptions.DEFAULT);
+        OrderList.parse("(3,1..2,2); (1,2,3); (2,2,3); (0,1,1)(0,0,1)[48]")
+                .forEach(other -> usedEstimator.fitOrder(usedSeries, other, FitListener.NONE));
 
-        Start alone = new StartingRule(FitOptions.DEFAULT).findStart(LocalSeries.of(values, 3), order);
+        FittedModel alone = Estimator.fit(LocalSeries.of(values, 3), order, FitOptions.DEFAULT, FitListener.NONE);
 
-        assertThat(usedRule.findStart(usedTiles, order))
+        assertThat(usedEstimator.fitOrder(usedSeries, order, FitListener.NONE))
                 .usingRecursiveComparison()
                 .isEqualTo(alone);
     }

@@ -143,7 +143,21 @@ class SummaryObjectiveTest {
         double[] coefficients = {0.996};
 
         assertThat(objective.evaluate(coefficients, Accuracy.EXACT)).isNull();
-        assertThat(objective.predictAccuracy(coefficients, 16_384)).isEqualTo(Accuracy.EXACT);
+        assertThat(objective.predictAccuracy(coefficients, Double.NaN, 16_384)).isEqualTo(Accuracy.EXACT);
+    }
+
+    /** The root decays by 20 over the lags, but the omitted lagged products are 1e5 times SSE. */
+    @Test
+    void accuracyAccountsForThePersistenceOfTheSeries() {
+        double[] values = simulateArma22(400_000, 1);
+        Arrays.setAll(values, i -> values[i] + (i < 150_000 ? 0 : 1e5));
+        Order order = Order.of(1, 0, 1);
+        double[] coefficients = {1 - 1e-6, 0.98, 6e4};
+
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
+
+        assertThat(estimate.accuracy()).isEqualTo(Accuracy.COARSE);
     }
 
     private static Evaluation evaluateRows(double[] values, Order order, double[] coefficients) {
