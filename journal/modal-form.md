@@ -47,3 +47,35 @@ On 1e7 rows spliced from vic_elec, 53 of the 54 orders `(0..5,0..2,1..3)` then n
 **Limits.** Partial fractions fail at repeated roots, the zero start among them; the Toeplitz form serves there, and for
 seasonal orders. Roots near -1 or at other frequencies still need lags. On white noise, orders with q of 3 or more chase such
 roots, and about one in five of them ends on the rows.
+
+## The delta basis
+
+**Problem.** On 3e5 rows with an AR root of -0.99999, a standard error of (0,1,5) was 1.2% off. The Hessian of a confirmed start
+comes from the summary. With a root next to 1, all its elements by the MA coefficients are nearly equal, and doubles lose their differences.
+
+The form is now differentiated by the coefficients of `theta` in powers of `1 - B`, and converted in double-double. For
+`(0..3,1..2,1..5)` on 3e5 rows, against the Hessian of the rows in compensated arithmetic:
+
+| Series | Largest error of a standard error, before / after | Passes, before / after | Most for one fit |
+|---|---|---|---|
+| AR root -0.99999 | 1.2e-2 / below 1e-4 | 270 / 118 | 37 / 9 |
+| White noise | below 1e-4 | 119 / 49 | 33 / 3 |
+| MA root -0.99999 | below 1e-4 | 208 / 75 | 43 / 32 |
+| MA roots -1 and -0.9 | below 1e-4 / 2.4e-4 | 99 / 107 | 42 / 28 |
+
+The survey now checks standard errors to 1e-3, and found one sibling in 4,800 fits: 0.25% off, with a slow complex pair and three small
+roots. The first guess was cancellation between the pair's terms, and an error bound for that changed nothing. In fact the small roots were
+close enough to each other to select the Toeplitz form, which has no delta basis. A polynomial with a slow root now stays in the
+modal form down to a separation of 0.01 instead of 0.1, and that error is 5e-11.
+
+## Truncation on integrated series
+
+**Problem.** (5,0,4) failed on 2.8e6 rows with seven level shifts of up to 1.8e5 standard deviations. The trace showed an SSE of 1.6e7 on the
+summary where the rows give 5.4e10. The lags beyond the summary's are 1e6 times SSE there, so a root that decays by 14 over the lags
+is far from accurate, and the optimizer followed the truncation error to a start in a narrow valley.
+
+| Decay subtracted from each root's | Level shifts | 144 fits on 3e6 rows of feeders |
+|---|---|---|
+| None | Fails after minutes | |
+| `ln(last product / energy of the differences)` | Converges in 9 s | (0,0,2) ends 12,700 units worse, on both series: its SSE is far above that energy |
+| **`ln(last product / SSE)`** | Converges in 8 s | (0,0,2) is unchanged |

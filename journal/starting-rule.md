@@ -81,10 +81,23 @@ fit in a thousand; the sequential fit then checks the sum of squares, to 1e-8, i
 A related case came up once in 62,160 pairs: (5,1,5) converged on the tiles, and the chunked run from that point took 23 steps
 without changing a digit of the SSE, and failed. Such a run now returns the point of the tiles.
 
-## Still open: nested orders on trends
+## One path
 
-Three surveys of 62,160 pairs each had no fit above a nested order in the first two, and ten on four series in the third, all with
-d = 0 on a trend or a random walk. The worst is `bench survey --cases 1 --kinds TREND --seed 703028 --min-rows 66446 --max-rows 66446
---orders '(3,0,2);(3,0,3)'`, by 6.5e-5; it does not involve a tie. The probable cause is that the start's SSE comes from a summary that
-is inexact there, and is compared with the nested order's SSE on the rows. Comparing again after the iteration on the tiles should
-cure it, but the default layout's fit bypasses that iteration and would have to use it.
+Release 0.2.0 had two paths through the estimator, because a search could choose its own chunks. In its surveys, ten of 186,000
+fits ended above a nested order, all with d = 0 on a trend or a random walk; the worst by 6.5e-5, in `bench survey --cases 1 --kinds TREND
+--seed 703028 --min-rows 66446 --max-rows 66446 --orders '(3,0,2);(3,0,3)'`. The comparison used the SSE of a summary that is inexact there.
+
+Once the chunk size belonged to the cluster, the sections above on a second layout stopped applying. An order now has a list of
+starts, and the comparison with the nested minimum is made on the rows, after the run. A run that fails or ends above it is followed by
+the next start, so the patches for ties and for second runs became one loop. An order that fails passes on its own nested minimum
+instead of its last point, so a nested minimum is always a converged one.
+
+The sequential fit used to try two steps of its own before it took the path over the chunks. It now always continues from the end of
+that path. Where the summary is exact the two are the same point, and its own Newton step must still be negligible. The rule that
+accepted a second run without convergence is gone; the case that needed it, (5,1,5) with seed 806471, converges with the delta basis
+([modal-form.md](modal-form.md)).
+
+| Survey, 30 to 1e5 rows, 1 to 400 chunks | Pairs | Largest difference | Failures | Above a nested order |
+|---|---|---|---|---|
+| Seeds from 2,100,000 | 4,800 | 2e-11 | 0 | 0 |
+| Seeds from 2,200,000 | 6,000 | 3e-12 | 0 | 0 |

@@ -1,17 +1,10 @@
 package io.arimadb.benchmarks.survey;
 
-
 import com.google.common.collect.Lists;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.iteration.Evaluation;
-import io.arimadb.model.iteration.SequentialObjective;
-import io.arimadb.model.kernel.DerivativeOrder;
-import io.arimadb.model.kernel.Precision;
-import io.arimadb.model.optimizer.Quadratic;
-import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -19,6 +12,12 @@ import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
@@ -141,13 +140,21 @@ record SurveyCase(
     /** The reference is the Hessian of the rows in compensated arithmetic. Standard errors on the boundary are unreliable. */
     private void checkStandardErrors(SurveyReport report, FittedModel model, int chunkRowCount) {
         // Rounding the AR coefficients to doubles then changes the Hessian by the mean.
-        boolean isMeanIllConditioned = model.hasMean() && IntStream.range(0, model.order().factors().size())
-                .mapToDouble(i -> 1 - Arrays.stream(model.getArCoefficients(i)).sum()).reduce(1, (left, right) -> left * right) < MIN_AR_GAIN;
+        boolean isMeanIllConditioned = model.hasMean()
+                && IntStream.range(0, model.order().factors().size())
+                                .mapToDouble(i -> 1
+                                        - Arrays.stream(model.getArCoefficients(i))
+                                                .sum())
+                                .reduce(1, (left, right) -> left * right)
+                        < MIN_AR_GAIN;
         if (model.atBoundary() || isMeanIllConditioned) {
             return;
         }
         Evaluation rows = new SequentialObjective(MemorySegment.ofArray(values), model.order())
-                .evaluate(DoubleDoubles.fromDoubles(model.coefficients()), DerivativeOrder.HESSIAN, Precision.COMPENSATED);
+                .evaluate(
+                        DoubleDoubles.fromDoubles(model.coefficients()),
+                        DerivativeOrder.HESSIAN,
+                        Precision.COMPENSATED);
         double[] expected = StandardErrors.compute(
                 new Quadratic(rows.preciseSse(), rows.preciseGradient(), rows.preciseHessian()),
                 values.length - model.order().getDifferencingLag());

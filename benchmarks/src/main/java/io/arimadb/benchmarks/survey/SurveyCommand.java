@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "survey",
         description = "Checks that chunked and sequential fits agree, complete, are no worse than nested orders"
- + " and have the standard errors of the rows."
+                + " and have the standard errors of the rows."
                 + " Prints a command that reproduces each finding, and exits with 1 if a target is missed.")
 public final class SurveyCommand implements Callable<Integer> {
     private static final List<Integer> PERIODS = List.of(4, 7, 12, 24, 48);

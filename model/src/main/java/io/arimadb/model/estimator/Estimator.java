@@ -131,7 +131,9 @@ public final class Estimator {
             Map<Order, Integer> passCounts = new HashMap<>(plan.passCounts());
             passCounts.put(order, minimization.passCount());
             return new NestedResult(
-                    minimization.outcome() == Outcome.FAILED ? plan.starts().nestedMinimum() : minimization.toStart(true),
+                    minimization.outcome() == Outcome.FAILED
+                            ? plan.starts().nestedMinimum()
+                            : minimization.toStart(true),
                     passCounts);
         });
     }
@@ -168,7 +170,9 @@ public final class Estimator {
                 levels.getTransform().isAtBoundary(end.point()),
                 end.stepCount(),
                 minimization.passCount()
-                        + plan.passCounts().values().stream().mapToInt(Integer::intValue).sum(),
+                        + plan.passCounts().values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum(),
                 summary.getLastValues(order.getConditioningRowCount()),
                 end.lastResiduals());
     }

@@ -75,10 +75,12 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
         return new Start(end.point(), end.sumOfSquares().value(), start.lagCount(), isMinimum);
     }
 
-    private static Minimization evaluateRidge(Start point, RowIteration iteration, SummaryLevels levels, int earlierPassCount) {
+    private static Minimization evaluateRidge(
+            Start point, RowIteration iteration, SummaryLevels levels, int earlierPassCount) {
         Result end = iterateFrom(point, iteration, levels, 0);
         boolean isReproduced = Math.abs(end.sumOfSquares().value() / point.sumOfSquares() - 1) < MAX_RELATIVE_ERROR;
-        return new Minimization(isReproduced ? Outcome.RIDGE : Outcome.FAILED, point, end, earlierPassCount + end.passCount());
+        return new Minimization(
+                isReproduced ? Outcome.RIDGE : Outcome.FAILED, point, end, earlierPassCount + end.passCount());
     }
 
     private static Result iterateFrom(Start start, RowIteration iteration, SummaryLevels levels, int maxStepCount) {

@@ -111,7 +111,9 @@ public final class StartingRule {
             for (Order nested :
                     Iterables.concat(NestedOrders.listWithSmallerQ(order), NestedOrders.listWithSmallerP(order))) {
                 candidates.explore(
-                        NestedOrders.embedPoint(findBestRun(series, nested).end().point(), nested, order), 0);
+                        NestedOrders.embedPoint(
+                                findBestRun(series, nested).end().point(), nested, order),
+                        0);
             }
             return candidates.getBest();
         });

@@ -39,7 +39,8 @@ class MinimizationTest {
 
     @Test
     void firstStartIsUsedIfItsMinimumIsBelowTheNestedOne() {
-        Minimization minimization = minimize(x -> x < -0.4 ? evaluateParabola(x, -0.7, 99.5) : evaluateParabola(x, 0.1, 99));
+        Minimization minimization =
+                minimize(x -> x < -0.4 ? evaluateParabola(x, -0.7, 99.5) : evaluateParabola(x, 0.1, 99));
 
         assertThat(minimization.outcome()).isEqualTo(Outcome.MINIMUM);
         assertThat(minimization.end().coefficients()).containsExactly(new double[] {-0.7}, within(1e-7));
@@ -47,7 +48,8 @@ class MinimizationTest {
 
     @Test
     void minimumAboveTheNestedOneIsReplaced() {
-        Minimization minimization = minimize(x -> x < -0.4 ? evaluateParabola(x, -0.7, 100.001) : evaluateParabola(x, 0.1, 99));
+        Minimization minimization =
+                minimize(x -> x < -0.4 ? evaluateParabola(x, -0.7, 100.001) : evaluateParabola(x, 0.1, 99));
 
         assertThat(minimization.outcome()).isEqualTo(Outcome.MINIMUM);
         assertThat(minimization.end().coefficients()).containsExactly(new double[] {0.1}, within(1e-7));

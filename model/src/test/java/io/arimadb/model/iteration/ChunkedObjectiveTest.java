@@ -204,7 +204,11 @@ class ChunkedObjectiveTest {
         assertThat(objective.evaluate(NEAR_UNIT_ROOT, GRADIENT).boundaryMismatch())
                 .isInfinite();
         ParameterTransform transform = ParameterTransform.create(OVER_DIFFERENCED, false, 0, 1, 20_000);
-        RowIteration.Result result = new RowIteration(listener -> new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, listener), 20_000, FitListener.NONE).minimize(transform, new double[] {0.3, 5}, HessianSource.NONE, RowIteration.MAX_STEP_COUNT, null);
+        RowIteration.Result result = new RowIteration(
+                        listener -> new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, listener),
+                        20_000,
+                        FitListener.NONE)
+                .minimize(transform, new double[] {0.3, 5}, HessianSource.NONE, RowIteration.MAX_STEP_COUNT, null);
         assertThat(result.converged()).isFalse();
         assertThatThrownBy(() -> ResidualPlan.prepare(series, OVER_DIFFERENCED, NEAR_UNIT_ROOT))
                 .isInstanceOf(ArimadbException.class)

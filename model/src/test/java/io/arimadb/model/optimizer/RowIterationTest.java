@@ -32,7 +32,10 @@ class RowIterationTest {
     private final double[] values = TestSeries.simulateArma(20_000, 1, List.of(1.49, -0.495), List.of());
     private final ChunkedSeries series = LocalSeries.of(values, 1);
     private final SummaryLevels levels = new SummaryLevels(series, ORDER, false);
-    private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false)).chooseStarts(series, ORDER, Map.of()).candidates().getFirst();
+    private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false))
+            .chooseStarts(series, ORDER, Map.of())
+            .candidates()
+            .getFirst();
     private final List<Precision> precisions = new ArrayList<>();
     private final List<DerivativeOrder> derivativeOrders = new ArrayList<>();
 
@@ -90,7 +93,13 @@ class RowIterationTest {
                     exact.lastResiduals(),
                     precision == DOUBLE ? boundaryMismatch : 0);
         };
-        RowIteration.Result result = new RowIteration(_ -> objective, values.length, FitListener.NONE).minimize(levels.getTransform(), point, levels.getHessianSource(start), RowIteration.MAX_STEP_COUNT, confirmation);
+        RowIteration.Result result = new RowIteration(_ -> objective, values.length, FitListener.NONE)
+                .minimize(
+                        levels.getTransform(),
+                        point,
+                        levels.getHessianSource(start),
+                        RowIteration.MAX_STEP_COUNT,
+                        confirmation);
         assertThat(result.converged()).isTrue();
         return result.point();
     }
