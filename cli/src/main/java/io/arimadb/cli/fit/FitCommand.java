@@ -3,6 +3,7 @@ package io.arimadb.cli.fit;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.function.SearchMessages;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
@@ -40,7 +41,9 @@ public final class FitCommand implements Callable<Integer> {
                             client,
                             schema,
                             search.toSequentialRequest(
-                                    client.connection().getMetaData().getUserName(), schema))
+                                    new UserIdentity(
+                                            client.connection().getMetaData().getUserName(), 0),
+                                    schema))
                     : Searches.runSearch(client, search.toSqlArguments(schema));
             System.out.println(json ? fits.toJson() : Searches.formatRanking(fits));
             SearchMessages.describeSearch(fits.rows().stream()

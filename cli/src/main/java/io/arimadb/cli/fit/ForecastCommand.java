@@ -17,6 +17,7 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,7 @@ public final class ForecastCommand implements Callable<Integer> {
                     fit.get("source_table"),
                     fit.get("fit_id"),
                     fit.get("model"),
-                    fit.get("owner"));
+                    Objects.requireNonNullElse(fit.get("owner"), "(dropped)"));
             ResultTable forecast = computeForecast(client, fit);
             System.out.println(json ? forecast.toJson() : forecast.toText());
             if (plotFile != null) {
@@ -141,6 +142,9 @@ public final class ForecastCommand implements Callable<Integer> {
                     .orElseThrow(() -> new InvalidInputException("fit %d does not exist", selection.fitId));
         }
         String condition = "rank = 1 AND source_table = " + quoteString(table);
+        if (client.findSchema(table).isPresent()) {
+            condition += " AND NOT source_table_dropped";
+        }
         String series = "table \"%s\"".formatted(table);
         if (valueColumn != null) {
             String column = resolveColumnName(client, table, valueColumn);
@@ -155,7 +159,10 @@ public final class ForecastCommand implements Callable<Integer> {
         }
         String alternative = findLatestFit(client, condition)
                 .map(fit -> ", or use the model of column \"%s\" by user \"%s\" with --fit-id %s"
-                        .formatted(fit.get("value_column"), fit.get("owner"), fit.get("fit_id")))
+                        .formatted(
+                                fit.get("value_column"),
+                                Objects.requireNonNullElse(fit.get("owner"), "(dropped)"),
+                                fit.get("fit_id")))
                 .orElse("");
         throw new InvalidInputException(
                 "%s has no complete fit by user \"%s\"; run 'arimadb fit' first%s", series, user, alternative);
@@ -182,7 +189,7 @@ public final class ForecastCommand implements Callable<Integer> {
             throws SQLException {
         String table = String.valueOf(fit.get("source_table"));
         Optional<TableSchema> schema = client.findSchema(table);
-        if (schema.isEmpty()) {
+        if (schema.isEmpty() || Objects.equals(fit.get("source_table_dropped"), true)) {
             return new ResultTable(List.of());
         }
         return client.executeQuery(

@@ -5,6 +5,7 @@ import static io.arimadb.sql.token.SqlQuoting.quoteString;
 import com.google.common.base.Ascii;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
@@ -112,7 +113,7 @@ final class SearchOptions {
     }
 
     /** Returns the request of a sequential fit. */
-    SearchRequest toSequentialRequest(String owner, TableSchema schema) {
+    SearchRequest toSequentialRequest(UserIdentity owner, TableSchema schema) {
         ColumnType timeType = schema.getTimeColumn().type();
         long firstKey = timeFrom == null ? Long.MIN_VALUE : parseKey(timeFrom, timeType);
         long lastKey = timeTo == null ? Long.MAX_VALUE : parseKey(timeTo, timeType);

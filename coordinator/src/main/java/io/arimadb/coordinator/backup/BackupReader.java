@@ -23,10 +23,10 @@ public final class BackupReader {
             throw new CorruptDataException("the file is not an arimadb backup: it has a wrong magic number");
         }
         int version = readCheckedInt();
-        if (version != BackupWriter.FORMAT_VERSION) {
+        if (version < 1 || version > BackupWriter.FORMAT_VERSION) {
             throw new ArimadbException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "the backup has format version %d; this release reads version %d"
+                    "the backup has format version %d; this release reads up to version %d"
                             .formatted(version, BackupWriter.FORMAT_VERSION));
         }
         BackupRecord first = readRecord();

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.backup;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogBackup;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -25,7 +26,7 @@ public final class ClusterBackup {
     private final long snapshotMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
     /** Refuses an {@code actor} who is not an administrator, and pins every table until {@code view} is closed. */
-    public ClusterBackup(ReadView view, String actor) {
+    public ClusterBackup(ReadView view, UserIdentity actor) {
         this.view = view;
         catalog = new CatalogBackup(view.getCatalogState());
         catalog.checkAdministrator(actor);

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** The catalog's part of a backup. It names no block, worker or transaction, so it fits a cluster of any size. */
 public record CatalogBackup(CatalogState state) {
-    public void checkAdministrator(String actor) {
+    public void checkAdministrator(UserIdentity actor) {
         state.users.checkAdministrator(actor, "back up the cluster");
     }
 

@@ -82,6 +82,7 @@ public final class CatalogCodec {
         for (User user : state.getUsers()) {
             message.addUsersBuilder()
                     .setName(user.name())
+                    .setId(user.identity().id())
                     .setVerifier(user.verifier())
                     .setAdministrator(user.isAdministrator());
         }
@@ -89,7 +90,10 @@ public final class CatalogCodec {
     }
 
     static User decodeUser(CatalogCommand.ChangeUser message) {
-        return new User(message.getName(), message.getVerifier(), message.getAdministrator());
+        return new User(
+                new UserIdentity(message.getName(), message.getId()),
+                message.getVerifier(),
+                message.getAdministrator());
     }
 
     private static StoredCatalog.Session encodeSession(Session session) {

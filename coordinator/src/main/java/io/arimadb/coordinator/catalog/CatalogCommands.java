@@ -30,9 +30,10 @@ public final class CatalogCommands {
                 .build();
     }
 
-    public static CatalogCommand createUser(String actor, User user) {
+    public static CatalogCommand createUser(UserIdentity actor, User user) {
         return CatalogCommand.newBuilder()
                 .setCreateUser(buildUserChange(actor, user.name())
+                        .setId(user.identity().id())
                         .setVerifier(user.verifier())
                         .setAdministrator(user.isAdministrator()))
                 .build();
@@ -40,7 +41,7 @@ public final class CatalogCommands {
 
     /** Changes the attributes that are not null. Users may change their own verifier; the rest needs an administrator. */
     public static CatalogCommand alterUser(
-            String actor, String name, @Nullable String verifier, @Nullable Boolean isAdministrator) {
+            UserIdentity actor, String name, @Nullable String verifier, @Nullable Boolean isAdministrator) {
         CatalogCommand.ChangeUser.Builder change = buildUserChange(actor, name);
         Optional.ofNullable(verifier).ifPresent(change::setVerifier);
         Optional.ofNullable(isAdministrator).ifPresent(change::setAdministrator);
@@ -48,7 +49,7 @@ public final class CatalogCommands {
     }
 
     /** Refused for a user who owns a table, and for the last administrator. Revokes the user's privileges. */
-    public static CatalogCommand dropUser(String actor, String name) {
+    public static CatalogCommand dropUser(UserIdentity actor, String name) {
         return CatalogCommand.newBuilder()
                 .setDropUser(buildUserChange(actor, name))
                 .build();
@@ -76,10 +77,11 @@ public final class CatalogCommands {
      * Starts moving a worker's replicas to other workers. Refused if fewer than {@code replication_factor} active
      * workers would remain.
      */
-    public static CatalogCommand decommissionWorker(String actor, int workerId) {
+    public static CatalogCommand decommissionWorker(UserIdentity actor, int workerId) {
         return CatalogCommand.newBuilder()
                 .setDecommissionWorker(CatalogCommand.DecommissionWorker.newBuilder()
-                        .setActor(actor)
+                        .setActor(actor.name())
+                        .setActorId(actor.id())
                         .setWorkerId(workerId))
                 .build();
     }
@@ -131,11 +133,13 @@ public final class CatalogCommands {
      * Applies statements from {@link TableStatements} atomically and in order, adds 1 to the version of each table that
      * they change, and closes the transaction. A refused commit leaves the transaction open.
      */
-    public static CatalogCommand commitTransaction(long transactionId, String actor, List<TableStatement> statements) {
+    public static CatalogCommand commitTransaction(
+            long transactionId, UserIdentity actor, List<TableStatement> statements) {
         return CatalogCommand.newBuilder()
                 .setCommitTransaction(CatalogCommand.CommitTransaction.newBuilder()
                         .setTransactionId(transactionId)
-                        .setActor(actor)
+                        .setActor(actor.name())
+                        .setActorId(actor.id())
                         .addAllStatements(statements))
                 .build();
     }
@@ -202,24 +206,30 @@ public final class CatalogCommands {
     }
 
     /** Fails the running fits of a search. */
-    public static CatalogCommand cancelSearch(String actor, long searchId) {
+    public static CatalogCommand cancelSearch(UserIdentity actor, long searchId) {
         return CatalogCommand.newBuilder()
                 .setCancelSearch(buildSearchChange(actor, searchId))
                 .build();
     }
 
     /** Deletes a finished search with its models. */
-    public static CatalogCommand deleteSearch(String actor, long searchId) {
+    public static CatalogCommand deleteSearch(UserIdentity actor, long searchId) {
         return CatalogCommand.newBuilder()
                 .setDeleteSearch(buildSearchChange(actor, searchId))
                 .build();
     }
 
-    private static CatalogCommand.ChangeUser.Builder buildUserChange(String actor, String name) {
-        return CatalogCommand.ChangeUser.newBuilder().setActor(actor).setName(name);
+    private static CatalogCommand.ChangeUser.Builder buildUserChange(UserIdentity actor, String name) {
+        return CatalogCommand.ChangeUser.newBuilder()
+                .setActor(actor.name())
+                .setActorId(actor.id())
+                .setName(name);
     }
 
-    private static CatalogCommand.ChangeSearch.Builder buildSearchChange(String actor, long searchId) {
-        return CatalogCommand.ChangeSearch.newBuilder().setActor(actor).setSearchId(searchId);
+    private static CatalogCommand.ChangeSearch.Builder buildSearchChange(UserIdentity actor, long searchId) {
+        return CatalogCommand.ChangeSearch.newBuilder()
+                .setActor(actor.name())
+                .setActorId(actor.id())
+                .setSearchId(searchId);
     }
 }

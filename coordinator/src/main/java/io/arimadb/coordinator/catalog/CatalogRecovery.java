@@ -8,6 +8,7 @@ public final class CatalogRecovery {
     private static final long SKIPPED_SEARCH_ID_COUNT = 1_000_000;
 
     private static final long SKIPPED_FIT_ID_COUNT = 100_000_000;
+    private static final long SKIPPED_TABLE_ID_COUNT = 1_000_000;
 
     private CatalogRecovery() {}
 
@@ -30,6 +31,7 @@ public final class CatalogRecovery {
                     .build()));
         }
         next.searches = next.searches.skipIds(SKIPPED_SEARCH_ID_COUNT, SKIPPED_FIT_ID_COUNT);
+        next.lastTableId += SKIPPED_TABLE_ID_COUNT;
         next.lineage = next.lineage.withRecoveryTerm(term);
         return CatalogStateMachine.applyRecord(
                 new CatalogState(next),

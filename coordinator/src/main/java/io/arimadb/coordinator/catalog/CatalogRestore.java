@@ -11,6 +11,8 @@ import io.arimadb.rpc.proto.StagedRestore;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredTable;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.pcollections.TreePVector;
 
 /**
@@ -24,7 +26,7 @@ public final class CatalogRestore {
     private CatalogRestore() {}
 
     /** Throws unless {@code actor} may restore into {@code state}. The commit checks again. */
-    public static void checkRestorable(CatalogState state, String actor) {
+    public static void checkRestorable(CatalogState state, UserIdentity actor) {
         state.users.checkAdministrator(actor, "restore a backup");
         // Searches keep their ids, and a cluster never gives one id to two searches.
         if (!state.tables.isEmpty() || state.searches.lastSearchId() > 0) {
@@ -46,7 +48,7 @@ public final class CatalogRestore {
 
     /**
      * Executes {@code commit}, which creates and fills the tables of {@code backup}, together with the rest of {@code
-     * backup}. A user who already exists stays as it is.
+     * backup}. A user who already exists stays as it is, and gets what the backup's user of that name owned.
      */
     public static void publishBackup(Catalog catalog, CatalogCommand.CommitTransaction commit, StoredCatalog backup) {
         ByteString content = StagedRestore.newBuilder()
@@ -68,13 +70,20 @@ public final class CatalogRestore {
 
     static void commitRestore(CatalogState previous, StateBuilder next, long transactionId) {
         StagedRestore restore = parseRestore(previous.transactions.getOpenTransaction(transactionId));
-        checkRestorable(previous, restore.getCommit().getActor());
+        checkRestorable(
+                previous,
+                new UserIdentity(
+                        restore.getCommit().getActor(), restore.getCommit().getActorId()));
         new TableEditor(previous, next).commitTransaction(restore.getCommit());
 
         StoredCatalog backup = restore.getCatalog();
         backup.getUsersList().stream()
                 .filter(user -> previous.findUser(user.getName()).isEmpty())
                 .forEach(user -> next.users = next.users.putUser(CatalogCodec.decodeUser(user)));
+
+        Set<UserIdentity> backupUsers = backup.getUsersList().stream()
+                .map(user -> CatalogCodec.decodeUser(user).identity())
+                .collect(Collectors.toSet());
 
         // The cluster may have had tables, whose ids still name cached chunks.
         long tableIdOffset = previous.lastTableId;
@@ -86,6 +95,11 @@ public final class CatalogRestore {
             StoredCatalog.Search.Builder search = message.toBuilder();
             search.getDefinitionBuilder()
                     .setTableId(tableIdOffset + message.getDefinition().getTableId());
+            UserIdentity owner = UserIdentity.ofOwner(message.getDefinition());
+            if (backupUsers.contains(owner)) {
+                search.getDefinitionBuilder()
+                        .setOwnerId(next.users.getUser(owner.name()).identity().id());
+            }
             next.searches = next.searches.addSearch(CatalogCodec.decodeSearch(search.build()));
         }
     }

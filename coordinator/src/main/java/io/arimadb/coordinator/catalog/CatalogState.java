@@ -71,13 +71,18 @@ public final class CatalogState {
         return Optional.ofNullable(users.usersByName().get(name));
     }
 
+    /** Returns nothing once the user is dropped, even if another has the name. */
+    public Optional<User> findUser(UserIdentity identity) {
+        return findUser(identity.name()).filter(_ -> users.hasUser(identity));
+    }
+
     /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} may drop {@code table}. A commit checks again. */
-    public void checkOwner(String actor, TableSnapshot table) {
-        users.checkOwner(actor, table.owner(), "table \"" + table.name() + "\"");
+    public void checkOwner(UserIdentity actor, TableSnapshot table) {
+        users.checkOwner(actor, users.getUser(table.owner()).identity(), "table \"" + table.name() + "\"");
     }
 
     /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} has {@code privilege}. A commit checks again. */
-    public void checkPrivilege(String actor, TableSnapshot table, Privilege privilege) {
+    public void checkPrivilege(UserIdentity actor, TableSnapshot table, Privilege privilege) {
         users.checkPrivilege(actor, table, privilege);
     }
 
@@ -141,7 +146,7 @@ public final class CatalogState {
     }
 
     /** Returns the tables and replicas as a transaction sees them after {@code statements}, or throws as its commit would. */
-    public CatalogState previewStatements(String actor, List<TableStatement> statements) {
+    public CatalogState previewStatements(UserIdentity actor, List<TableStatement> statements) {
         StateBuilder builder = new StateBuilder(this);
         new TableEditor(this, builder).applyStatements(actor, statements);
         return new CatalogState(builder);
@@ -190,7 +195,7 @@ public final class CatalogState {
         return searches.findSearchOfFit(fitId);
     }
 
-    public Optional<Search> findSearchOfRequest(String owner, String requestId) {
+    public Optional<Search> findSearchOfRequest(UserIdentity owner, String requestId) {
         return searches.findSearchOfRequest(new SearchRegistry.RequestKey(owner, requestId));
     }
 

@@ -69,8 +69,8 @@ final class CommandExecutor {
         if (previous.getClusterId().isEmpty()) {
             next.settings =
                     new ClusterSettings(command.getClusterId(), command.getReplicationFactor(), command.getChunkRows());
-            next.users =
-                    next.users.putUser(new User(User.FIRST_ADMINISTRATOR, command.getAdministratorVerifier(), true));
+            next.users = next.users.putUser(
+                    new User(UserIdentity.FIRST_ADMINISTRATOR, command.getAdministratorVerifier(), true));
         }
     }
 
@@ -103,7 +103,8 @@ final class CommandExecutor {
     }
 
     private void decommissionWorker(CatalogCommand.DecommissionWorker command) {
-        previous.users.checkAdministrator(command.getActor(), "decommission a worker");
+        previous.users.checkAdministrator(
+                new UserIdentity(command.getActor(), command.getActorId()), "decommission a worker");
         next.workers = next.workers.decommissionWorker(
                 command.getWorkerId(), previous.getReplicationFactor(), previous.logIndex + 1, next.blocks);
     }
@@ -145,8 +146,9 @@ final class CommandExecutor {
     }
 
     private void submitSearch(SearchDefinition definition) {
-        previous.users.getUser(definition.getOwner());
-        Optional<Search> earlier = previous.findSearchOfRequest(definition.getOwner(), definition.getRequestId());
+        UserIdentity owner =
+                previous.users.getUser(UserIdentity.ofOwner(definition)).identity();
+        Optional<Search> earlier = previous.findSearchOfRequest(owner, definition.getRequestId());
         if (earlier.isEmpty()) {
             TableSnapshot table = next.getTable(definition.getTableName(), definition.getTableId());
             next.searches = next.searches.submitSearch(definition, table, record.getTimeMicros());
@@ -168,7 +170,10 @@ final class CommandExecutor {
 
     private Search getOwnedSearch(CatalogCommand.ChangeSearch change) {
         Search search = previous.getSearch(change.getSearchId());
-        previous.users.checkOwner(change.getActor(), search.definition().getOwner(), "search_id " + search.id());
+        previous.users.checkOwner(
+                new UserIdentity(change.getActor(), change.getActorId()),
+                UserIdentity.ofOwner(search.definition()),
+                "search_id " + search.id());
         return search;
     }
 }

@@ -26,9 +26,9 @@ record SearchRegistry(
     static final int MAX_UNFINISHED_SEARCHES_PER_OWNER = 500;
 
     /** Request ids are private to their owner. */
-    record RequestKey(String owner, String requestId) {
+    record RequestKey(UserIdentity owner, String requestId) {
         RequestKey(SearchDefinition definition) {
-            this(definition.getOwner(), definition.getRequestId());
+            this(UserIdentity.ofOwner(definition), definition.getRequestId());
         }
     }
 
@@ -66,7 +66,7 @@ record SearchRegistry(
     }
 
     SearchRegistry submitSearch(SearchDefinition definition, TableSnapshot snapshot, long timeMicros) {
-        checkQueueLimits(definition.getOwner());
+        checkQueueLimits(UserIdentity.ofOwner(definition));
         Search search = new Search(
                 lastSearchId + 1, lastFitId + 1, definition, snapshot.version(), timeMicros, TreePMap.empty());
         return addSearch(search).pinSnapshot(search.id(), snapshot);
@@ -130,14 +130,14 @@ record SearchRegistry(
         return new SearchRegistry(searches, idsByFirstFitId, idsByRequest, snapshots, lastSearchId, lastFitId);
     }
 
-    private void checkQueueLimits(String owner) {
+    private void checkQueueLimits(UserIdentity owner) {
         if (pinnedSnapshots.size() < MAX_UNFINISHED_SEARCHES_PER_OWNER) {
             return;
         }
         long ownedCount = pinnedSnapshots.keySet().stream()
-                .filter(id -> getSearch(id).definition().getOwner().equals(owner))
+                .filter(id -> UserIdentity.ofOwner(getSearch(id).definition()).equals(owner))
                 .count();
-        checkQueueLimit("user \"%s\"".formatted(owner), ownedCount, MAX_UNFINISHED_SEARCHES_PER_OWNER);
+        checkQueueLimit("user \"%s\"".formatted(owner.name()), ownedCount, MAX_UNFINISHED_SEARCHES_PER_OWNER);
         checkQueueLimit("the cluster", pinnedSnapshots.size(), MAX_UNFINISHED_SEARCHES);
     }
 

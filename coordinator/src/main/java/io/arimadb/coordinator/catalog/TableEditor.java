@@ -36,7 +36,7 @@ final class TableEditor {
 
     void commitTransaction(CatalogCommand.CommitTransaction commit) {
         next.transactions = next.transactions.commitTransaction(commit.getTransactionId());
-        applyStatements(commit.getActor(), commit.getStatementsList());
+        applyStatements(new UserIdentity(commit.getActor(), commit.getActorId()), commit.getStatementsList());
         for (TableStatement statement : commit.getStatementsList()) {
             TableSnapshot table = next.tables.get(statement.getTableName());
             if (table != null && table.id() == TableSnapshot.UNCOMMITTED_ID) {
@@ -45,7 +45,7 @@ final class TableEditor {
         }
     }
 
-    void applyStatements(String actor, List<TableStatement> statements) {
+    void applyStatements(UserIdentity actor, List<TableStatement> statements) {
         for (int index = 0; index < statements.size(); index++) {
             TableStatement statement = statements.get(index);
             if (statement.hasCreate()) {
@@ -81,7 +81,7 @@ final class TableEditor {
                 TableSnapshot.UNCOMMITTED_ID, name, owner.name(), CatalogMessages.toSchema(statement.getCreate())));
     }
 
-    private void changeTable(String actor, TableStatement statement, int statementIndex) {
+    private void changeTable(UserIdentity actor, TableStatement statement, int statementIndex) {
         TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
         switch (statement.getKindCase()) {
             case APPEND -> previous.checkPrivilege(actor, table, Privilege.INSERT);
@@ -126,11 +126,13 @@ final class TableEditor {
         }
     }
 
-    /** Refuses an unknown grantee, and omits the owner, who always has every privilege. */
+    /** Refuses an unknown or replaced grantee, and omits the owner, who always has every privilege. */
     private List<Grant> resolveGrants(TableSnapshot table, TableStatement.Grants message) {
+        message.getGrantsList().stream()
+                .filter(grant -> !grant.getGrantee().equals(Grant.PUBLIC))
+                .forEach(grant -> previous.users.getUser(new UserIdentity(grant.getGrantee(), grant.getGranteeId())));
         return CatalogMessages.toGrants(message.getGrantsList()).stream()
-                .filter(grant -> grant.grantee().equals(Grant.PUBLIC)
-                        || !previous.users.getUser(grant.grantee()).name().equals(table.owner()))
+                .filter(grant -> !grant.grantee().equals(table.owner()))
                 .toList();
     }
 

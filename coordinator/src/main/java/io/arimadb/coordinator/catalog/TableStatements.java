@@ -50,10 +50,15 @@ public final class TableStatements {
     }
 
     /** Only the table's owner and administrators may change its grants. A grant to the owner has no effect. */
-    public static TableStatement changeGrants(TableSnapshot table, Collection<Grant> grants, boolean isGranted) {
+    public static TableStatement changeGrants(
+            CatalogState state, String tableName, Collection<Grant> grants, boolean isGranted) {
         TableStatement.Grants.Builder message =
                 TableStatement.Grants.newBuilder().addAllGrants(CatalogMessages.toMessages(grants));
-        TableStatement.Builder statement = startStatement(table);
+        message.getGrantsBuilderList()
+                .forEach(grant -> state.findUser(grant.getGrantee())
+                        .ifPresent(
+                                grantee -> grant.setGranteeId(grantee.identity().id())));
+        TableStatement.Builder statement = startStatement(state.getTable(tableName));
         return (isGranted ? statement.setGrant(message) : statement.setRevoke(message)).build();
     }
 

@@ -155,7 +155,8 @@ final class Analysis {
     private TableSeries openSeries(TableSnapshot table, long lastKey) {
         SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
-        return seriesSource.open(new SeriesRequest(table, key, modelGrid, selection.owner(), waitTimeout, _ -> {}));
+        return seriesSource.open(
+                new SeriesRequest(table, key, modelGrid, selection.owner().name(), waitTimeout, _ -> {}));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

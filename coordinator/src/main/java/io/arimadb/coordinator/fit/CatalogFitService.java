@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
@@ -28,6 +29,7 @@ import io.grpc.BindableService;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -97,7 +99,7 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
-    public Optional<Long> findSearchId(String owner, String requestId) {
+    public Optional<Long> findSearchId(UserIdentity owner, String requestId) {
         return catalog.read().findSearchOfRequest(owner, requestId).map(Search::id);
     }
 
@@ -123,12 +125,12 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
-    public void cancelSearch(String user, long searchId) {
+    public void cancelSearch(UserIdentity user, long searchId) {
         catalog.execute(CatalogCommands.cancelSearch(user, searchId));
     }
 
     @Override
-    public void deleteSearch(String user, long searchId) {
+    public void deleteSearch(UserIdentity user, long searchId) {
         catalog.execute(CatalogCommands.deleteSearch(user, searchId));
     }
 
@@ -200,10 +202,7 @@ public final class CatalogFitService implements FitService {
     public long writeResiduals(long fitId, Transaction transaction, String tableName) {
         FitRow fit = getCompleteFit(fitId);
         AnalysisRequest.Builder request = buildResidualAnalysis(fit);
-        Column timeColumn = catalog.getLocalState()
-                .getTable(fit.request().series().tableName())
-                .schema()
-                .getTimeColumn();
+        Column timeColumn = getSourceTable(fit).schema().getTimeColumn();
         transaction.createTable(
                 tableName,
                 new TableSchema(List.of(timeColumn, new Column("residual", ColumnType.DOUBLE_PRECISION)), 0));
@@ -235,21 +234,9 @@ public final class CatalogFitService implements FitService {
         return buildAnalysis(fit, requireNonNull(fit.result()).rows().lastKey());
     }
 
-    /** Selects the rows from the start of the fit's range to {@code lastKey}, in the table that now has its source's name. */
+    /** Selects the rows from the start of the fit's range to {@code lastKey}. */
     private AnalysisRequest.Builder buildAnalysis(FitRow fit, long lastKey) {
-        TableSnapshot table =
-                catalog.getLocalState().getTable(fit.request().series().tableName());
-        ColumnType timeType = table.schema().getTimeColumn().type();
-        if (timeType != fit.timeColumnType()) {
-            throw new ArimadbException(
-                    ErrorCode.DATATYPE_MISMATCH,
-                    "the time column of table \"%s\" has type %s, but fit_id %d was fitted on %s"
-                            .formatted(
-                                    table.name(),
-                                    timeType.getSqlName(),
-                                    fit.fitId(),
-                                    fit.timeColumnType().getSqlName()));
-        }
+        TableSnapshot table = getSourceTable(fit);
         SearchDefinition.Builder series = SearchDefinitions.createDefinition(fit.request(), table).toBuilder()
                 .clearOrders()
                 .addOrders(fit.order().toString());
@@ -257,6 +244,19 @@ public final class CatalogFitService implements FitService {
         return AnalysisRequest.newBuilder()
                 .setSeries(series)
                 .setFit(StoredFits.toMessage(requireNonNull(fit.result())));
+    }
+
+    private TableSnapshot getSourceTable(FitRow fit) {
+        TableSnapshot table =
+                catalog.getLocalState().getTable(fit.request().series().tableName());
+        if (!Objects.equals(fit.sourceTableId(), table.id())) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("the source table of fit_id %d was dropped, and \"%s\" is now another table; fit it again. To replace"
+                                    + " a table's rows and keep its models, use TRUNCATE instead of DROP TABLE")
+                            .formatted(fit.fitId(), table.name()));
+        }
+        return table;
     }
 
     private static AnalysisRequest.Horizon.Builder buildHorizon(int stepCount, double level) {

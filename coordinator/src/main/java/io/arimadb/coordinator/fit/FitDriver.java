@@ -137,9 +137,12 @@ final class FitDriver implements AutoCloseable {
         SearchRequest request = SearchDefinitions.toRequest(search.definition());
         CommonRows commonRows = new CommonRows(
                 search.definition().getOrdersList().stream().map(Order::parse).toList());
+        ResolvedOptions options = new ResolvedOptions(search);
         Map<SeriesKey, List<RunningFit>> fitsBySeries = search.getRunningFitIds().stream()
-                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows))
-                .collect(Collectors.groupingBy(fit -> request.series().resolveFor(fit.getOrder())));
+                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, options))
+                .collect(Collectors.groupingBy(fit -> request.series()
+                        .withOnGap(options.getOnGap(fit.getFitId()))
+                        .resolveFor(fit.getOrder())));
         RunningSearch running = new RunningSearch(entry, search, new ArrayList<>(), new ArrayList<>());
         fitsBySeries.forEach((seriesKey, fits) -> {
             FitGroup group = new FitGroup(fits, request.fitOptions(), this::finishFit);

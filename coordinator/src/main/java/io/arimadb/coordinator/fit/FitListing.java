@@ -15,12 +15,14 @@ import java.util.stream.Stream;
 
 /** Joins the catalog's stored searches with the leader's progress. Status and models come from the catalog alone. */
 final class FitListing {
+    private final CatalogState state;
     private final Collection<Search> searches;
     private final FitFilter filter;
     private final Map<Long, ProgressResponse.Fit> progressByFitId;
     private final ProgressResponse.Fit defaultProgress;
 
     FitListing(CatalogState state, FitFilter filter, DriverClient driver, boolean includePasses) {
+        this.state = state;
         this.filter = filter;
         searches = filter.selectSearches(state);
         ProgressRequest.Builder request = ProgressRequest.newBuilder().setIncludePasses(includePasses);
@@ -35,7 +37,7 @@ final class FitListing {
 
     Stream<FitRow> getFits() {
         return searches.stream().flatMap(search -> {
-            SearchRows rows = new SearchRows(search);
+            SearchRows rows = new SearchRows(state, search);
             return selectFitIds(search)
                     .map(fitId -> rows.createRow(fitId, id -> getProgress(id).getPhase()));
         });

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A row of {@code arima_fits}.
  *
  * @param request the owner, source table, value column and options of the fit's search
+ * @param ownerName null once the owner is dropped; likewise {@code sourceTableId}
+ * @param onGap the gap policy of the estimation
  * @param phase what a running fit does or waits for; null once it has finished
  * @param error null unless the fit has failed; likewise {@code errorCode}
  * @param result null unless the fit is complete; likewise {@code rank}, which counts from 1 among the search's complete fits
@@ -20,7 +22,10 @@ public record FitRow(
         long fitId,
         long searchId,
         SearchRequest request,
+        @Nullable String ownerName,
+        @Nullable Long sourceTableId,
         Order order,
+        OnGap onGap,
         ColumnType timeColumnType,
         long snapshotVersion,
         FitStatus status,
@@ -31,12 +36,6 @@ public record FitRow(
         @Nullable Integer rank,
         Instant submittedAt,
         @Nullable Instant finishedAt) {
-
-    /** Returns the gap policy of the estimation. A plain order of release 0.1.0 ignored gaps by default. */
-    public OnGap getOnGap() {
-        OnGap onGap = request.series().resolveFor(order).toRowOptions().onGap();
-        return onGap == OnGap.BRIDGE && result != null && result.rows().onGap() == null ? OnGap.IGNORE : onGap;
-    }
 
     /** Returns what the analyst should know about the rows of a complete fit. */
     public @Nullable String getWarning() {

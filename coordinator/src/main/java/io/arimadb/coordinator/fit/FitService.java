@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
@@ -18,7 +19,7 @@ public interface FitService {
     long submitSearch(SearchRequest request);
 
     /** Returns the id of the search that {@code owner} submitted with {@code requestId}. */
-    Optional<Long> findSearchId(String owner, String requestId);
+    Optional<Long> findSearchId(UserIdentity owner, String requestId);
 
     /**
      * Returns the search's fits, in id order, once all have finished.
@@ -31,10 +32,10 @@ public interface FitService {
     List<FitRow> getSearchFits(long searchId);
 
     /** Fails the search's running fits. Only its owner or an administrator may. */
-    void cancelSearch(String user, long searchId);
+    void cancelSearch(UserIdentity user, long searchId);
 
     /** Deletes a finished search and its models. Only its owner or an administrator may. */
-    void deleteSearch(String user, long searchId);
+    void deleteSearch(UserIdentity user, long searchId);
 
     /** Lists fits lazily, in id order. */
     Stream<FitRow> listFits(FitFilter filter);

@@ -33,14 +33,16 @@ final class RunningFit implements FitListener {
     private final long fitId;
     private final Order order;
     private final CommonRows commonRows;
+    private final ResolvedOptions options;
     private final Queue<StoredPass> passes = EvictingQueue.create(MAX_STORED_PASS_COUNT);
     private final StoredPass.Builder nextPass = StoredPass.newBuilder().setPass(1);
     private volatile FitPhase phase = FitPhase.QUEUED;
 
-    RunningFit(long fitId, Order order, CommonRows commonRows) {
+    RunningFit(long fitId, Order order, CommonRows commonRows, ResolvedOptions options) {
         this.fitId = fitId;
         this.order = order;
         this.commonRows = commonRows;
+        this.options = options;
     }
 
     long getFitId() {
@@ -62,7 +64,9 @@ final class RunningFit implements FitListener {
                     Forecaster.computeEndState(model, series).orElse(null),
                     series.getChunkCount(),
                     series.getBytesRedistributed());
-            return buildOutcome(StoredFits.toMessage(result)).build();
+            StoredFit message = StoredFits.toMessage(result);
+            options.checkSameRows(message);
+            return buildOutcome(message).build();
         } catch (RuntimeException | Error e) {
             return createFailure(e);
         }

@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.UnknownFieldSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesRequest;
@@ -24,10 +24,17 @@ import java.util.function.Consumer;
 final class SearchDefinitions {
     private SearchDefinitions() {}
 
-    /** Validates {@code request} against {@code table}. */
+    /** Validates {@code request} against {@code table}, and resolves its defaults. */
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
         checkValueColumn(table, request.series().valueColumn());
         return encodeRequest(request)
+                .addAllResolvedOnGap(Lists.transform(
+                        OrderList.parse(request.orders()),
+                        order -> request.series()
+                                .resolveFor(order)
+                                .toRowOptions()
+                                .onGap()
+                                .name()))
                 .setTableId(table.id())
                 .setTimeTypeCode(table.schema().getTimeColumn().type().getCode())
                 .build();
@@ -35,10 +42,7 @@ final class SearchDefinitions {
 
     /** The unknown fields of a stored definition are arguments of earlier releases, which have no effect. */
     static boolean matchesRequest(SearchDefinition definition, SearchRequest request) {
-        return definition.toBuilder()
-                .clearTableId()
-                .clearTimeTypeCode()
-                .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+        return encodeRequest(toRequest(definition))
                 .build()
                 .equals(encodeRequest(request).build());
     }
@@ -48,7 +52,7 @@ final class SearchDefinitions {
                 .withIncludeMean(definition.hasIncludeMean() ? definition.getIncludeMean() : null)
                 .withInitialValues(FitOptions.InitialValues.valueOf(definition.getInitialValues())));
         return new SearchRequest(
-                definition.getOwner(),
+                UserIdentity.ofOwner(definition),
                 new SeriesKey(
                         definition.getTableName(),
                         definition.getValueColumn(),
@@ -66,7 +70,7 @@ final class SearchDefinitions {
             SeriesKey key,
             Duration waitTimeout,
             Consumer<SeriesPhase> phaseListener) {
-        return new SeriesRequest(table, key, null, request.owner(), waitTimeout, phaseListener);
+        return new SeriesRequest(table, key, null, request.owner().name(), waitTimeout, phaseListener);
     }
 
     private static void checkValueColumn(TableSnapshot table, String columnName) {
@@ -89,7 +93,8 @@ final class SearchDefinitions {
 
         FitOptions options = request.fitOptions();
         SearchDefinition.Builder definition = SearchDefinition.newBuilder()
-                .setOwner(request.owner())
+                .setOwner(request.owner().name())
+                .setOwnerId(request.owner().id())
                 .setTableName(request.series().tableName())
                 .setValueColumn(request.series().valueColumn())
                 .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestId makes the submission idempotent for its owner
  */
 public record SearchRequest(
-        String owner,
+        UserIdentity owner,
         SeriesKey series,
         String orders,
         @Nullable String requestId,
@@ -21,7 +22,7 @@ public record SearchRequest(
     public static final int MAX_REQUEST_ID_LENGTH = 256;
 
     /** Creates a request with default options. */
-    public static SearchRequest of(String owner, String tableName, String valueColumn, String orders) {
+    public static SearchRequest of(UserIdentity owner, String tableName, String valueColumn, String orders) {
         return new SearchRequest(owner, SeriesKey.of(tableName, valueColumn), orders, null, FitOptions.DEFAULT);
     }
 }

@@ -1,7 +1,10 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.User;
 import io.arimadb.model.Order;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.ColumnType;
@@ -11,17 +14,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the {@code arima_fits} rows of one stored search. */
 final class SearchRows {
     private final Search search;
     private final SearchRequest request;
+    private final ResolvedOptions options;
+    private final @Nullable String ownerName;
+    private final @Nullable Long sourceTableId;
     private final Map<Long, FitResult> results = new TreeMap<>();
     private final List<Long> rankedFitIds;
 
-    SearchRows(Search search) {
+    SearchRows(CatalogState state, Search search) {
         this.search = search;
         request = SearchDefinitions.toRequest(search.definition());
+        options = new ResolvedOptions(search);
+        ownerName = state.findUser(request.owner()).map(User::name).orElse(null);
+        sourceTableId = state.findTable(request.series().tableName())
+                .map(TableSnapshot::id)
+                .filter(id -> id == search.definition().getTableId())
+                .orElse(null);
         search.outcomesByFitId().forEach((fitId, outcome) -> {
             if (outcome.getErrorCode().isEmpty()) {
                 results.put(
@@ -45,9 +58,12 @@ final class SearchRows {
                 fitId,
                 search.id(),
                 request,
+                ownerName,
+                sourceTableId,
                 result == null
                         ? Order.parse(search.getOrder(fitId))
                         : result.model().order(),
+                result != null && result.rows().onGap() != null ? result.rows().onGap() : options.getOnGap(fitId),
                 ColumnType.fromCode(search.definition().getTimeTypeCode()),
                 search.snapshotVersion(),
                 outcome == null ? FitStatus.RUNNING : finalStatus,

@@ -15,6 +15,7 @@ import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
@@ -62,7 +63,7 @@ final class BlockTransaction implements Transaction {
     private final BlockClient client;
     private final BlockPlacement placement;
     private final ReplicatedTables tables;
-    private final String user;
+    private final UserIdentity user;
     private final List<TableStatement> statements = new ArrayList<>();
     /** For each table, the rows appended after its last statement in {@link #statements}. */
     private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
@@ -77,7 +78,7 @@ final class BlockTransaction implements Transaction {
     private boolean isClosed;
 
     BlockTransaction(
-            Catalog catalog, BlockClient client, BlockPlacement placement, ReplicatedTables tables, String user) {
+            Catalog catalog, BlockClient client, BlockPlacement placement, ReplicatedTables tables, UserIdentity user) {
         this.catalog = catalog;
         this.client = client;
         this.placement = placement;
@@ -105,7 +106,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void changeGrants(String tableName, Collection<Grant> grants, boolean isGranted) {
-        addCheckedStatement(TableStatements.changeGrants(previewStatements().getTable(tableName), grants, isGranted));
+        addCheckedStatement(TableStatements.changeGrants(previewStatements(), tableName, grants, isGranted));
     }
 
     @Override
@@ -312,7 +313,7 @@ final class BlockTransaction implements Transaction {
                 (reader, request) -> new BudgetedScan(
                         reader,
                         request,
-                        tables.getBudget().openReservation(user, "a table scan"),
+                        tables.getBudget().openReservation(user.name(), "a table scan"),
                         tables.getReclaimer()));
     }
 
@@ -458,7 +459,7 @@ final class BlockTransaction implements Transaction {
         }
 
         private MemoryBudget.Reservation openReservation() {
-            return tables.getBudget().openReservation(user, "a write buffer");
+            return tables.getBudget().openReservation(user.name(), "a write buffer");
         }
 
         /** Waits only after all of the transaction's buffers are being written, so that transactions cannot deadlock. */

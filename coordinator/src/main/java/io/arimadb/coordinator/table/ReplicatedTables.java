@@ -7,6 +7,7 @@ import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
@@ -53,7 +54,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     }
 
     @Override
-    public Transaction begin(String user) {
+    public Transaction begin(UserIdentity user) {
         return new BlockTransaction(catalog, client, placement, this, user);
     }
 

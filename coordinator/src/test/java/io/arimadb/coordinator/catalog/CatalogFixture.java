@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SearchDefinition;
@@ -16,7 +17,7 @@ import java.util.List;
 
 /** Short forms of catalog commands, for tests that need no workers. */
 public final class CatalogFixture {
-    public static final String ADMINISTRATOR = User.FIRST_ADMINISTRATOR;
+    public static final UserIdentity ADMINISTRATOR = UserIdentity.FIRST_ADMINISTRATOR;
     public static final TableSchema SCHEMA = new TableSchema(
             List.of(
                     new Column("ts", ColumnType.BIGINT),
@@ -37,11 +38,14 @@ public final class CatalogFixture {
                 .hasFieldOrPropertyWithValue("code", expectedCode);
     }
 
-    public void createUser(String name) {
-        catalog.execute(CatalogCommands.createUser(ADMINISTRATOR, new User(name, "verifier", false)));
+    @CanIgnoreReturnValue
+    public UserIdentity createUser(String name) {
+        User user = User.create(name, "verifier", false);
+        catalog.execute(CatalogCommands.createUser(ADMINISTRATOR, user));
+        return user.identity();
     }
 
-    public void createTable(String owner, String name) {
+    public void createTable(UserIdentity owner, String name) {
         commitStatements(owner, TableStatements.createTable(name, SCHEMA));
     }
 
@@ -61,7 +65,7 @@ public final class CatalogFixture {
         return catalog.execute(CatalogCommands.beginTransaction());
     }
 
-    void commitStatements(String actor, TableStatement... statements) {
+    void commitStatements(UserIdentity actor, TableStatement... statements) {
         catalog.execute(CatalogCommands.commitTransaction(beginTransaction(), actor, List.of(statements)));
     }
 
@@ -77,9 +81,10 @@ public final class CatalogFixture {
                 .build();
     }
 
-    public long submitSearch(String owner, String tableName) {
+    public long submitSearch(UserIdentity owner, String tableName) {
         return catalog.execute(CatalogCommands.submitSearch(SearchDefinition.newBuilder()
-                .setOwner(owner)
+                .setOwner(owner.name())
+                .setOwnerId(owner.id())
                 .setTableName(tableName)
                 .setTableId(catalog.read().getTable(tableName).id())
                 .addOrders("(1,0,0)")

@@ -29,7 +29,8 @@ class CatalogRestoreTest {
         fixture.createTable(ADMINISTRATOR, "dropped");
         long droppedId = target.read().getTable("dropped").id();
         fixture.dropTable("dropped");
-        target.execute(CatalogCommands.createUser(ADMINISTRATOR, new User("loader", "target verifier", false)));
+        User loader = User.create("loader", "target verifier", false);
+        target.execute(CatalogCommands.createUser(ADMINISTRATOR, loader));
         CatalogRestore.publishBackup(target, createCommit(ADMINISTRATOR), backup);
 
         CatalogState state = CatalogCodec.decodeState(CatalogCodec.encodeState(target.read()));
@@ -39,8 +40,8 @@ class CatalogRestoreTest {
         assertThat(table.version()).isEqualTo(2);
         assertThat(table.getRangesChangedSince(1)).isEqualTo(KeyRangeSet.ALL);
         assertThat(table.grants()).containsExactly(GRANT);
-        assertThat(state.getUsers())
-                .contains(new User("alice", "verifier", false), new User("loader", "target verifier", false));
+        UserIdentity alice = UserIdentity.ofOwner(backup.getSearches(0).getDefinition());
+        assertThat(state.getUsers()).contains(new User(alice, "verifier", false), loader);
         Search search = state.getSearch(1);
         assertThat(search.definition().getTableId()).isEqualTo(table.id());
         assertThat(search.outcomesByFitId().values())
@@ -50,7 +51,7 @@ class CatalogRestoreTest {
                 .extracting(FitOutcome::getResult)
                 .contains(MODEL);
         assertThat(state.getOpenTransactions()).isEmpty();
-        assertThat(fixture.submitSearch("alice", "load")).isEqualTo(2);
+        assertThat(fixture.submitSearch(alice, "load")).isEqualTo(2);
     }
 
     @Test
@@ -85,19 +86,19 @@ class CatalogRestoreTest {
 
     @Test
     void commitChecksTheActorAndThatTheClusterIsStillUnused() {
-        fixture.createUser("bob");
+        UserIdentity bob = fixture.createUser("bob");
         assertRefused(
                 ErrorCode.INSUFFICIENT_PRIVILEGE,
                 "administrator",
-                () -> CatalogRestore.publishBackup(target, createCommit("bob"), backup));
+                () -> CatalogRestore.publishBackup(target, createCommit(bob), backup));
 
         CatalogCommand.CommitTransaction commit = createCommit(ADMINISTRATOR);
         Runnable restore = () -> CatalogRestore.publishBackup(target, commit, backup);
-        fixture.createTable("bob", "other");
+        fixture.createTable(bob, "other");
         assertRefused(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "table count 1", restore);
         assertNothingRestored();
 
-        fixture.submitSearch("bob", "other");
+        fixture.submitSearch(bob, "other");
         fixture.dropTable("other");
         assertRefused(
                 ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -111,7 +112,23 @@ class CatalogRestoreTest {
         assertThat(target.read().getSearches()).isEmpty();
     }
 
-    private CatalogCommand.CommitTransaction createCommit(String actor) {
+    @Test
+    void existingUserGetsTheSearchesOfTheBackedUpUserButNotOfADroppedOne() {
+        UserIdentity alice = fixture.createUser("alice");
+        StoredCatalog.Search.Builder orphan =
+                backup.getSearches(0).toBuilder().setId(2).setFirstFitId(3);
+        orphan.getDefinitionBuilder().setOwnerId(2);
+        CatalogRestore.publishBackup(
+                target,
+                createCommit(ADMINISTRATOR),
+                backup.toBuilder().addSearches(orphan).build());
+
+        assertThat(target.read().getSearches())
+                .map(search -> UserIdentity.ofOwner(search.definition()).equals(alice))
+                .containsExactly(true, false);
+    }
+
+    private CatalogCommand.CommitTransaction createCommit(UserIdentity actor) {
         return CatalogCommands.commitTransaction(
                         fixture.beginTransaction(),
                         actor,
@@ -123,13 +140,12 @@ class CatalogRestoreTest {
     private static StoredCatalog exportCatalog() {
         InMemoryCatalog source = new InMemoryCatalog(1);
         CatalogFixture commands = new CatalogFixture(source);
-        commands.createUser("alice");
+        UserIdentity alice = commands.createUser("alice");
         commands.createUser("loader");
-        commands.createTable("alice", "load");
+        commands.createTable(alice, "load");
         commands.appendRows("load", 0, 9);
-        commands.commitStatements(
-                "alice", TableStatements.changeGrants(source.read().getTable("load"), List.of(GRANT), true));
-        commands.submitSearch("alice", "load");
+        commands.commitStatements(alice, TableStatements.changeGrants(source.read(), "load", List.of(GRANT), true));
+        commands.submitSearch(alice, "load");
         source.execute(CatalogCommands.finishFits(
                 List.of(FitOutcome.newBuilder().setFitId(1).setResult(MODEL).build())));
         CatalogBackup export = new CatalogBackup(source.read());

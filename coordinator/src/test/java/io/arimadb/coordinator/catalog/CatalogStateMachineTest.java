@@ -29,12 +29,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatalogStateMachineTest {
     private final InMemoryCatalog catalog = new InMemoryCatalog(2);
     private final CatalogFixture fixture = new CatalogFixture(catalog);
+    private UserIdentity owner;
+    private UserIdentity reader;
 
     @BeforeEach
     void createTable() {
-        fixture.createUser("owner");
-        fixture.createUser("reader");
-        fixture.createTable("owner", "load");
+        owner = fixture.createUser("owner");
+        reader = fixture.createUser("reader");
+        fixture.createTable(owner, "load");
         fixture.appendRows("load", 0, 99);
     }
 
@@ -45,7 +47,7 @@ class CatalogStateMachineTest {
                 ErrorCode.DUPLICATE_TABLE,
                 "load",
                 () -> fixture.commitStatements(
-                        "owner",
+                        owner,
                         TableStatements.createTable("other", SCHEMA),
                         TableStatements.truncateTable(before),
                         TableStatements.createTable("load", SCHEMA)));
@@ -59,39 +61,39 @@ class CatalogStateMachineTest {
         List<TableStatement> statements =
                 new ArrayList<>(List.of(TableStatements.dropTable(old), TableStatements.createTable("load", SCHEMA)));
         statements.add(TableStatements.appendBlocks(
-                catalog.read().previewStatements("owner", statements).getTable("load"),
+                catalog.read().previewStatements(owner, statements).getTable("load"),
                 List.of(fixture.createBlock(5, 6))));
-        fixture.commitStatements("owner", statements.toArray(TableStatement[]::new));
+        fixture.commitStatements(owner, statements.toArray(TableStatement[]::new));
 
         assertThat(getTable().id()).isGreaterThan(old.id());
         assertThat(getTable().getBlocks()).extracting(BlockEntry::rowCount).containsExactly(2L);
         assertRefused(
                 ErrorCode.SERIALIZATION_FAILURE,
                 "dropped",
-                () -> fixture.commitStatements("owner", TableStatements.truncateTable(old)));
+                () -> fixture.commitStatements(owner, TableStatements.truncateTable(old)));
     }
 
     @Test
     void onlyOwnersAndAdministratorsChangeObjects() {
-        long searchId = fixture.submitSearch("reader", "load");
+        long searchId = fixture.submitSearch(reader, "load");
         assertRefused(
                 ErrorCode.INSUFFICIENT_PRIVILEGE,
                 "load",
-                () -> fixture.commitStatements("reader", TableStatements.dropTable(getTable())));
+                () -> fixture.commitStatements(reader, TableStatements.dropTable(getTable())));
         assertCommandRefused(
-                ErrorCode.INSUFFICIENT_PRIVILEGE, "search_id", CatalogCommands.cancelSearch("owner", searchId));
+                ErrorCode.INSUFFICIENT_PRIVILEGE, "search_id", CatalogCommands.cancelSearch(owner, searchId));
         assertCommandRefused(
-                ErrorCode.INSUFFICIENT_PRIVILEGE, "alter", CatalogCommands.alterUser("reader", "reader", null, true));
+                ErrorCode.INSUFFICIENT_PRIVILEGE, "alter", CatalogCommands.alterUser(reader, "reader", null, true));
         assertCommandRefused(
-                ErrorCode.INSUFFICIENT_PRIVILEGE, "alter", CatalogCommands.alterUser("reader", "owner", "new", null));
+                ErrorCode.INSUFFICIENT_PRIVILEGE, "alter", CatalogCommands.alterUser(reader, "owner", "new", null));
         assertCommandRefused(
                 ErrorCode.INSUFFICIENT_PRIVILEGE,
                 "create",
-                CatalogCommands.createUser("reader", new User("third", "", false)));
+                CatalogCommands.createUser(reader, User.create("third", "", false)));
 
-        catalog.execute(CatalogCommands.alterUser("reader", "reader", "new", null));
+        catalog.execute(CatalogCommands.alterUser(reader, "reader", "new", null));
         catalog.execute(CatalogCommands.cancelSearch(ADMINISTRATOR, searchId));
-        assertThat(catalog.read().findUser("reader")).contains(new User("reader", "new", false));
+        assertThat(catalog.read().findUser("reader")).contains(new User(reader, "new", false));
         assertThat(catalog.read().getSearch(searchId).isFinished()).isTrue();
     }
 
@@ -99,9 +101,11 @@ class CatalogStateMachineTest {
     void tableOwnersAndTheLastAdministratorRemain() {
         ErrorCode code = ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE;
         assertCommandRefused(code, "owns table", CatalogCommands.dropUser(ADMINISTRATOR, "owner"));
-        assertCommandRefused(code, "last administrator", CatalogCommands.dropUser(ADMINISTRATOR, ADMINISTRATOR));
+        assertCommandRefused(code, "last administrator", CatalogCommands.dropUser(ADMINISTRATOR, ADMINISTRATOR.name()));
         assertCommandRefused(
-                code, "last administrator", CatalogCommands.alterUser(ADMINISTRATOR, ADMINISTRATOR, null, false));
+                code,
+                "last administrator",
+                CatalogCommands.alterUser(ADMINISTRATOR, ADMINISTRATOR.name(), null, false));
     }
 
     @Test
@@ -117,7 +121,7 @@ class CatalogStateMachineTest {
         assertCommandRefused(
                 ErrorCode.SERIALIZATION_FAILURE,
                 "no longer open",
-                CatalogCommands.commitTransaction(transactionId, "owner", List.of()));
+                CatalogCommands.commitTransaction(transactionId, owner, List.of()));
     }
 
     @ParameterizedTest
@@ -125,7 +129,7 @@ class CatalogStateMachineTest {
     void pinKeepsBlocksOfDroppedTable(boolean isSearch) {
         BlockId blockId = getTable().blocksById().firstKey();
         CatalogCommand unpin = isSearch
-                ? CatalogCommands.cancelSearch("reader", fixture.submitSearch("reader", "load"))
+                ? CatalogCommands.cancelSearch(reader, fixture.submitSearch(reader, "load"))
                 : CatalogCommands.abortTransaction(catalog.execute(
                         CatalogCommands.beginTransaction(List.of(getTable().id()))));
         fixture.dropTable("load");
@@ -140,7 +144,7 @@ class CatalogStateMachineTest {
 
     @Test
     void firstOutcomeOfTheCurrentEpochIsFinal() {
-        long searchId = fixture.submitSearch("reader", "load");
+        long searchId = fixture.submitSearch(reader, "load");
         CatalogCommand completion = CatalogCommands.finishFits(
                 List.of(FitOutcome.newBuilder().setFitId(1).build()));
         catalog.startNewEpoch();
@@ -148,7 +152,7 @@ class CatalogStateMachineTest {
         assertThat(catalog.read().getSearch(searchId).getRunningFitIds()).containsExactly(1L, 2L);
 
         catalog.executeAsLeader(2, completion);
-        catalog.execute(CatalogCommands.cancelSearch("reader", searchId));
+        catalog.execute(CatalogCommands.cancelSearch(reader, searchId));
         catalog.executeAsLeader(
                 2,
                 CatalogCommands.finishFits(
@@ -162,13 +166,13 @@ class CatalogStateMachineTest {
     @Test
     void ownerWithFullQueueIsRefusedAndOthersAreNot() {
         for (int index = 1; index <= SearchRegistry.MAX_UNFINISHED_SEARCHES_PER_OWNER; index++) {
-            assertThat(fixture.submitSearch("reader", "load")).isEqualTo(index);
+            assertThat(fixture.submitSearch(reader, "load")).isEqualTo(index);
         }
         assertRefused(
                 ErrorCode.INSUFFICIENT_RESOURCES,
                 "500 unfinished searches",
-                () -> fixture.submitSearch("reader", "load"));
-        assertThat(fixture.submitSearch("owner", "load")).isEqualTo(501);
+                () -> fixture.submitSearch(reader, "load"));
+        assertThat(fixture.submitSearch(owner, "load")).isEqualTo(501);
     }
 
     @Test
@@ -192,7 +196,7 @@ class CatalogStateMachineTest {
                         catalog.execute(CatalogCommands.registerWorker(new NodeAddress("worker", id), "disk-" + id)));
         ErrorCode code = ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE;
         assertCommandRefused(
-                ErrorCode.INSUFFICIENT_PRIVILEGE, "decommission", CatalogCommands.decommissionWorker("owner", 1));
+                ErrorCode.INSUFFICIENT_PRIVILEGE, "decommission", CatalogCommands.decommissionWorker(owner, 1));
 
         catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 1));
         catalog.execute(CatalogCommands.decommissionWorker(ADMINISTRATOR, 3));
@@ -235,7 +239,7 @@ class CatalogStateMachineTest {
         assertThat(restored.getReplicas(committedId)).containsExactly(2, 3);
 
         catalog.execute(CatalogCommands.commitTransaction(
-                transactionId, "owner", List.of(TableStatements.appendBlocks(getTable(), List.of(committed)))));
+                transactionId, owner, List.of(TableStatements.appendBlocks(getTable(), List.of(committed)))));
         catalog.execute(registration);
         assertThat(catalog.read().getUncommittedBlocks()).isEmpty();
         assertThat(catalog.read().getReplicas(committedId)).containsExactly(1, 2, 3);
@@ -269,7 +273,7 @@ class CatalogStateMachineTest {
 
     @Test
     void changeLogReportsEverythingBeyondItsLength() {
-        long searchId = fixture.submitSearch("reader", "load");
+        long searchId = fixture.submitSearch(reader, "load");
         int lastKey = ChangeLog.MAX_ENTRY_COUNT;
         IntStream.rangeClosed(0, lastKey).forEach(key -> fixture.appendRows("load", key, key));
         CatalogState restored = CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read()));

@@ -5,11 +5,13 @@ import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
@@ -27,7 +29,9 @@ import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import java.nio.file.Path;
@@ -193,15 +197,65 @@ class FitServiceTest {
     }
 
     @Test
+    void searchKeepsTheGapPolicyOfItsSubmission() {
+        SearchDefinition submitted = getDefinition("(1,0,0); (0,0,0)(1,0,0)[4]");
+        assertThat(submitted.getResolvedOnGapList())
+                .containsExactlyElementsOf(Lists.transform(
+                        submitted.getOrdersList(),
+                        order -> SeriesKey.of("load", "value")
+                                .resolveFor(Order.parse(order))
+                                .onGap()
+                                .name()));
+
+        long searchId = catalog.execute(CatalogCommands.submitSearch(submitted.toBuilder()
+                .setResolvedOnGap(0, "CONSECUTIVE")
+                .setResolvedOnGap(1, "IGNORE")
+                .build()));
+        assertThat(waitForSearch(searchId))
+                .map(fit -> fit.result().rows().onGap())
+                .containsExactly(OnGap.CONSECUTIVE, OnGap.IGNORE);
+    }
+
+    @Test
+    void searchOfAnEarlierReleaseResumesOnTheRowsOfItsCompleteFits() {
+        SearchDefinition definition = getDefinition("(1,0,0); (2,0,0)");
+        StoredFit fit = StoredFits.parseOutcome(
+                catalog.read().getSearch(1).outcomesByFitId().get(1L));
+        StoredFit firstReleaseFit = fit.toBuilder().clearGrid().clearOnGap().build();
+        StoredFit secondReleaseFit = fit.toBuilder().setOnGap("BRIDGE").build();
+
+        assertThat(resumeLegacySearch(definition, firstReleaseFit)
+                        .result()
+                        .rows()
+                        .onGap())
+                .isEqualTo(OnGap.IGNORE);
+        assertThat(resumeLegacySearch(definition, secondReleaseFit)
+                        .result()
+                        .rows()
+                        .onGap())
+                .isEqualTo(OnGap.BRIDGE);
+        assertThat(resumeLegacySearch(
+                                definition,
+                                secondReleaseFit.toBuilder().setGapCount(3).build())
+                        .error())
+                .contains("on 1000 rows with 3 gaps", "submit the search again");
+        assertThat(resumeLegacySearch(
+                                definition,
+                                firstReleaseFit.toBuilder().setRowCount(1003).build())
+                        .error())
+                .contains("on 1003 rows");
+    }
+
+    @Test
     void shortSeriesOvertakesAFullQueueOfLongOnes() {
         List<Long> searchIds = new ArrayList<>();
         for (String table : List.of("long1", "long2", "long3")) {
-            fixture.createUser("owner of " + table);
+            UserIdentity owner = fixture.createUser("owner of " + table);
             createTable(table, 1_000_000_000);
             source.blockTable(table);
             IntStream.range(0, 25)
-                    .forEach(_ -> searchIds.add(
-                            fits.submitSearch(SearchRequest.of("owner of " + table, table, "value", "(0..1,0..1,0)"))));
+                    .forEach(_ ->
+                            searchIds.add(fits.submitSearch(SearchRequest.of(owner, table, "value", "(0..1,0..1,0)"))));
         }
 
         assertThat(waitForSearch(submitSearch("load", "(1,0,0)")).getFirst().status())
@@ -250,6 +304,26 @@ class FitServiceTest {
                 "(1,0,0); (2,0,0)",
                 "request",
                 options);
+    }
+
+    private SearchDefinition getDefinition(String orders) {
+        long searchId = submitSearch("load", orders);
+        waitForSearch(searchId);
+        return catalog.read().getSearch(searchId).definition();
+    }
+
+    /** Stores a search without resolved options whose first fit is {@code completeFit}, and returns its last fit. */
+    private FitRow resumeLegacySearch(SearchDefinition definition, StoredFit completeFit) {
+        source.blockTable("load");
+        long searchId = catalog.execute(CatalogCommands.submitSearch(
+                definition.toBuilder().clearResolvedOnGap().build()));
+        catalog.execute(CatalogCommands.finishFits(List.of(FitOutcome.newBuilder()
+                .setFitId(catalog.read().getSearch(searchId).firstFitId())
+                .setResult(completeFit.toByteString())
+                .build())));
+        catalog.startNewEpoch();
+        source.unblockTables();
+        return waitForSearch(searchId).getLast();
     }
 
     private void createTable(String name, long rowCount) {

@@ -50,10 +50,13 @@ final class LocalSeriesSource implements SeriesSource {
     }
 
     static TimedSeries createTimedSeries(long rowCount) {
-        Readings readings = new Readings(
+        return LocalTimedSeries.of(createReadings(rowCount), SeriesColumns.INTEGER_KEYS, 3);
+    }
+
+    private static Readings createReadings(long rowCount) {
+        return new Readings(
                 LongStream.range(0, rowCount).toArray(), createSeries(rowCount).readValues(0, (int) rowCount), (int)
                         rowCount);
-        return LocalTimedSeries.of(readings, SeriesColumns.INTEGER_KEYS, 3);
     }
 
     /** Makes the table's passes wait, as they do for an unreachable block. */
@@ -151,7 +154,9 @@ final class LocalSeriesSource implements SeriesSource {
 
         @Override
         public SeriesPlan getPlan() {
-            return createTimedSeries(getRowCount()).getPlan();
+            return createReadings(getRowCount())
+                    .toSeries(request.rowOptions(), SeriesColumns.INTEGER_KEYS)
+                    .plan();
         }
 
         @Override

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
-import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
@@ -68,13 +68,13 @@ class GarbageCollectionTest extends MaintenanceTestBase {
     void runningSearchKeepsBlocksOfDroppedTable() throws IOException {
         startCluster(1, 1);
         BlockId blockId = insertKeys(1, 2);
-        long searchId = new CatalogFixture(cluster.catalog).submitSearch(User.FIRST_ADMINISTRATOR, TABLE);
+        long searchId = new CatalogFixture(cluster.catalog).submitSearch(UserIdentity.FIRST_ADMINISTRATOR, TABLE);
         commit(transaction -> transaction.dropTable(TABLE));
 
         runRounds(4);
         assertThat(cluster.listBlocks(1)).containsExactly(blockId);
 
-        cluster.catalog.execute(CatalogCommands.cancelSearch(User.FIRST_ADMINISTRATOR, searchId));
+        cluster.catalog.execute(CatalogCommands.cancelSearch(UserIdentity.FIRST_ADMINISTRATOR, searchId));
         runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
     }
 

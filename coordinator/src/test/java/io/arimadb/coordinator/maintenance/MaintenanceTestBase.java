@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
@@ -111,7 +111,7 @@ abstract class MaintenanceTestBase {
     }
 
     void decommissionWorker(int workerId) {
-        cluster.catalog.execute(CatalogCommands.decommissionWorker(User.FIRST_ADMINISTRATOR, workerId));
+        cluster.catalog.execute(CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, workerId));
     }
 
     List<TableReplication> getHealth() {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
-import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
@@ -255,7 +255,7 @@ class MembershipTest {
     }
 
     private void decommissionWorker(int workerId) {
-        catalog.execute(CatalogCommands.decommissionWorker(User.FIRST_ADMINISTRATOR, workerId));
+        catalog.execute(CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, workerId));
     }
 
     private void sendJoin(String clusterId, String diskId) {

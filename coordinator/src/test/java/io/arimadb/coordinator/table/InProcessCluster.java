@@ -7,7 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
-import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.raft.PausableLink;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.MembershipService;
@@ -69,7 +69,7 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public Transaction begin() {
-        return tables.begin(User.FIRST_ADMINISTRATOR);
+        return tables.begin(UserIdentity.FIRST_ADMINISTRATOR);
     }
 
     public NodeAddress getCoordinatorAddress() {

@@ -15,9 +15,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multisets;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.Privilege;
-import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -201,9 +201,8 @@ class TransactionTest {
     @Test
     void anotherUserReadsATableButCannotChangeIt() {
         String table = createTable(cluster, createRows(LongStream.of(1), 1));
-        cluster.catalog.execute(
-                CatalogCommands.createUser(User.FIRST_ADMINISTRATOR, new User("analyst", "verifier", false)));
-        try (Transaction transaction = cluster.tables.begin("analyst")) {
+        UserIdentity analyst = new CatalogFixture(cluster.catalog).createUser("analyst");
+        try (Transaction transaction = cluster.tables.begin(analyst)) {
             assertThat(readRows(transaction, table)).hasSize(1);
             assertFailure(ErrorCode.INSUFFICIENT_PRIVILEGE, () -> transaction.dropTable(table));
         }

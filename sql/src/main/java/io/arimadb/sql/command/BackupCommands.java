@@ -4,6 +4,7 @@ import io.arimadb.coordinator.backup.ClusterBackup;
 import io.arimadb.coordinator.backup.ClusterRestore;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogRestore;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.TableService;
 import io.arimadb.coordinator.table.Transaction;
@@ -17,7 +18,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** Runs BACKUP and RESTORE, which carry a backup file as COPY data. Each has a transaction of its own. */
-public record BackupCommands(Catalog catalog, TableService tables, String user, ClientChannel channel) {
+public record BackupCommands(Catalog catalog, TableService tables, UserIdentity user, ClientChannel channel) {
     private static final int MESSAGE_BYTES = 32 << 10;
 
     public String sendBackup() {

@@ -3,6 +3,7 @@ package io.arimadb.sql.command;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.auth.ScramVerifier;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.statement.Statement;
@@ -12,17 +13,20 @@ import java.util.Objects;
 public record UserCommands(Catalog catalog, QueryContext context) {
     /** Applies the change at once, outside any transaction, and returns the command tag. */
     public String changeUser(Statement.UserStatement statement) {
-        String actor = context.getUser();
+        UserIdentity actor = context.getUserIdentity();
         return switch (statement) {
             case Statement.CreateUser create -> {
                 catalog.execute(CatalogCommands.createUser(
-                        actor, new User(create.name(), toVerifier(create.password()), create.administrator())));
+                        actor, User.create(create.name(), toVerifier(create.password()), create.administrator())));
                 yield "CREATE ROLE";
             }
             case Statement.AlterUser alter -> {
                 String verifier = alter.password() == null ? null : toVerifier(alter.password());
                 catalog.execute(CatalogCommands.alterUser(
-                        actor, Objects.requireNonNullElse(alter.name(), actor), verifier, alter.administrator()));
+                        actor,
+                        Objects.requireNonNullElse(alter.name(), actor.name()),
+                        verifier,
+                        alter.administrator()));
                 yield "ALTER ROLE";
             }
             case Statement.DropUser drop -> {

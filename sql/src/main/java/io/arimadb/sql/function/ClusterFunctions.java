@@ -25,7 +25,7 @@ final class ClusterFunctions {
         coordinator
                 .getCatalog()
                 .execute(CatalogCommands.decommissionWorker(
-                        call.scope().getContext().getUser(), workerId));
+                        call.scope().getContext().getUserIdentity(), workerId));
         return List.of(workerId);
     }
 }

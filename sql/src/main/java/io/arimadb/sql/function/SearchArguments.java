@@ -73,7 +73,7 @@ final class SearchArguments {
         });
         FitOptions defaults = FitOptions.DEFAULT;
         return new SearchRequest(
-                call.scope().getContext().getUser(),
+                call.scope().getContext().getUserIdentity(),
                 new SeriesKey(
                         call.getArgument("source_table", String.class),
                         call.getArgument("value_column", String.class),
@@ -130,7 +130,7 @@ final class SearchArguments {
         FitService fits = call.scope().getFits();
         return call.findArgument("request_id", String.class)
                 .flatMap(
-                        requestId -> fits.findSearchId(call.scope().getContext().getUser(), requestId))
+                        requestId -> fits.findSearchId(call.scope().getContext().getUserIdentity(), requestId))
                 .map(searchId -> fits.getSearchFits(searchId).getFirst().timeColumnType());
     }
 

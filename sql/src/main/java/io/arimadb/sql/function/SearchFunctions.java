@@ -21,13 +21,13 @@ final class SearchFunctions {
     static final SqlFunction<FitRow> WAIT = createSearchFunction("arima_wait", SearchFunctions::waitAndReport);
 
     static final SqlFunction<FitRow> CANCEL = createSearchFunction("arima_cancel", (scope, searchId) -> {
-        scope.getFits().cancelSearch(scope.getContext().getUser(), searchId);
+        scope.getFits().cancelSearch(scope.getContext().getUserIdentity(), searchId);
         return scope.getFits().getSearchFits(searchId);
     });
 
     static final SqlFunction<FitRow> DELETE = createSearchFunction("arima_delete", (scope, searchId) -> {
         List<FitRow> fits = scope.getFits().getSearchFits(searchId);
-        scope.getFits().deleteSearch(scope.getContext().getUser(), searchId);
+        scope.getFits().deleteSearch(scope.getContext().getUserIdentity(), searchId);
         return fits;
     });
 

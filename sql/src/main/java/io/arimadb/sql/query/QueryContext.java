@@ -1,5 +1,6 @@
 package io.arimadb.sql.query;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Transaction;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -7,7 +8,12 @@ import java.util.Map;
 
 /** The session in which a query runs. Methods are called only on the thread that calls the engine. */
 public interface QueryContext {
-    String getUser();
+    UserIdentity getUserIdentity();
+
+    /** Returns the name of the session's user. Privileges and ownership need {@link #getUserIdentity}. */
+    default String getUser() {
+        return getUserIdentity().name();
+    }
 
     ZoneId getTimeZone();
 

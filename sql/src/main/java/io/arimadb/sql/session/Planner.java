@@ -73,7 +73,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
 
     private BackupCommands createBackupCommands() {
         checkOutsideBlock("BACKUP and RESTORE");
-        return new BackupCommands(backend.catalog(), backend.tables(), session.getUser(), channel);
+        return new BackupCommands(backend.catalog(), backend.tables(), session.getUserIdentity(), channel);
     }
 
     private void checkOutsideBlock(String commandNames) {

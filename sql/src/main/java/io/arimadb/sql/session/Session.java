@@ -3,6 +3,7 @@ package io.arimadb.sql.session;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
@@ -42,7 +43,7 @@ public final class Session implements QueryContext, AutoCloseable {
 
     private final Backend backend;
     private final ClientChannel channel;
-    private final String user;
+    private final UserIdentity user;
     private final Settings settings;
     private final SessionControl control;
     private final StatementMemory statementMemory;
@@ -54,26 +55,27 @@ public final class Session implements QueryContext, AutoCloseable {
     private @Nullable Instant transactionStartTime;
     private boolean isIsolationFixed;
 
-    public Session(Backend backend, ClientChannel channel, String user, Settings settings, SessionControl control) {
+    public Session(
+            Backend backend, ClientChannel channel, UserIdentity user, Settings settings, SessionControl control) {
         this.backend = backend;
         this.channel = channel;
         this.user = user;
         this.settings = settings;
         this.control = control;
-        statementMemory = new StatementMemory(backend.budget(), user);
+        statementMemory = new StatementMemory(backend.budget(), user.name());
         preparedStatements = new NamedObjects<>(
                 "prepared statement",
                 ErrorCode.DUPLICATE_PREPARED_STATEMENT,
                 ErrorCode.UNDEFINED_PREPARED_STATEMENT,
                 _ -> {},
-                backend.budget().openReservation(user, "keeping prepared statements"),
+                backend.budget().openReservation(user.name(), "keeping prepared statements"),
                 HEAP_BYTES_PER_TEXT_BYTE);
         portals = new NamedObjects<>(
                 "portal",
                 ErrorCode.DUPLICATE_CURSOR,
                 ErrorCode.UNDEFINED_CURSOR,
                 Portal::close,
-                backend.budget().openReservation(user, "keeping portals"),
+                backend.budget().openReservation(user.name(), "keeping portals"),
                 HEAP_BYTES_PER_PORTAL_BYTE);
     }
 
@@ -119,7 +121,7 @@ public final class Session implements QueryContext, AutoCloseable {
         checkNotFailed(portal.getStatement());
         if (backend.catalog().getLocalState().findUser(user).isEmpty()) {
             throw new ConnectionException(new ArimadbException(
-                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" was dropped".formatted(user)));
+                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" was dropped".formatted(user.name())));
         }
         if (portal.getStatement().isWrite() && settings.isReadOnly()) {
             throw new ArimadbException(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
@@ -263,7 +265,7 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     @Override
-    public String getUser() {
+    public UserIdentity getUserIdentity() {
         return user;
     }
 

@@ -17,7 +17,7 @@ public final class FitColumns {
     public static final RowType<FitRow> ROW_TYPE = new RowType<FitRow>()
             .withColumn("fit_id", PgType.INT8, FitRow::fitId)
             .withColumn("search_id", PgType.INT8, FitRow::searchId)
-            .withColumn("owner", PgType.TEXT, fit -> fit.request().owner())
+            .withColumn("owner", PgType.TEXT, FitRow::ownerName)
             .withColumn(
                     "source_table", PgType.TEXT, fit -> fit.request().series().tableName())
             .withColumn("model", PgType.TEXT, fit -> fit.order().toString())
@@ -77,13 +77,14 @@ public final class FitColumns {
                     fit -> formatBound(fit, fit.request().series().keyRange().lastKey()))
             .withColumn(
                     "on_duplicate", PgType.TEXT, fit -> fit.request().series().onDuplicate())
-            .withColumn("on_gap", PgType.TEXT, FitRow::getOnGap)
+            .withColumn("on_gap", PgType.TEXT, FitRow::onGap)
             .withColumn("request_id", PgType.TEXT, fit -> fit.request().requestId())
             .withColumn(
                     "time_interval",
                     PgType.TEXT,
                     fromResult(result -> result.rows().interval()))
-            .withColumn("warning", PgType.TEXT, FitRow::getWarning);
+            .withColumn("warning", PgType.TEXT, FitRow::getWarning)
+            .withColumn("source_table_dropped", PgType.BOOL, fit -> fit.sourceTableId() == null);
 
     private FitColumns() {}
 

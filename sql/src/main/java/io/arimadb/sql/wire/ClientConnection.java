@@ -139,10 +139,14 @@ final class ClientConnection {
     }
 
     private void runSession(User user, Settings settings) {
-        SessionHandle handle = new SessionHandle(user.name(), socket, channel.writer(), backend.timer());
+        SessionHandle handle = new SessionHandle(user.identity(), socket, channel.writer(), backend.timer());
         SessionRegistry.CancelKey key = sessions.registerSession(user, handle);
         try (Session session = new Session(
-                backend, channel, user.name(), settings, sessions.createControl(key.processId(), user.name()))) {
+                backend,
+                channel,
+                user.identity(),
+                settings,
+                sessions.createControl(key.processId(), user.identity()))) {
             ResultWriter results = new ResultWriter(channel.writer());
             results.writeParameterStatus("is_superuser", user.isAdministrator() ? "on" : "off");
             results.writeParameterStatus("session_authorization", user.name());

@@ -2,6 +2,7 @@ package io.arimadb.sql.wire;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.query.SessionActivity;
@@ -24,7 +25,7 @@ final class SessionHandle {
 
     private static final String ACTIVE_STATE = "active";
 
-    private final String user;
+    private final UserIdentity user;
     private final Socket socket;
     private final InetSocketAddress clientAddress;
     private final ScheduledExecutorService timer;
@@ -39,7 +40,7 @@ final class SessionHandle {
     private @Nullable Instant queryStartTime;
 
     /** Must be called on the session's thread. */
-    SessionHandle(String user, Socket socket, MessageWriter writer, ScheduledExecutorService timer) {
+    SessionHandle(UserIdentity user, Socket socket, MessageWriter writer, ScheduledExecutorService timer) {
         this.user = user;
         this.socket = socket;
         this.clientAddress = new InetSocketAddress(socket.getInetAddress(), socket.getPort());
@@ -51,7 +52,7 @@ final class SessionHandle {
         });
     }
 
-    String getUser() {
+    UserIdentity getUser() {
         return user;
     }
 
@@ -85,7 +86,7 @@ final class SessionHandle {
     synchronized SessionActivity describeActivity(int processId, boolean includeDetails) {
         var details = new SessionActivity.Details(
                 clientAddress, startTime, transactionStartTime, queryStartTime, stateChangeTime, state, query);
-        return new SessionActivity(processId, user, applicationName, includeDetails ? details : null);
+        return new SessionActivity(processId, user.name(), applicationName, includeDetails ? details : null);
     }
 
     /** Limits each later wait for the client's bytes. Zero means no limit. */

@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.query.SessionActivity;
 import io.arimadb.sql.query.SessionControl;
 import io.micrometer.core.instrument.Metrics;
@@ -64,7 +65,7 @@ final class SessionRegistry {
                 .forEach(entry -> entry.session.getCancellation().cancelStatement("server shutdown"));
     }
 
-    SessionControl createControl(int processId, String user) {
+    SessionControl createControl(int processId, UserIdentity user) {
         return new Control(processId, user);
     }
 
@@ -78,7 +79,7 @@ final class SessionRegistry {
         }
         int sharedLimit = maxSessionCount - maxSessionCount / 10;
         long ownCount = entriesByProcessId.values().stream()
-                .filter(entry -> entry.session.getUser().equals(user.name()))
+                .filter(entry -> entry.session.getUser().equals(user.identity()))
                 .count();
         if (sessionCount >= sharedLimit && ownCount >= FEW_SESSIONS_COUNT && !user.isAdministrator()) {
             throw new ArimadbException(
@@ -90,9 +91,9 @@ final class SessionRegistry {
 
     private final class Control implements SessionControl {
         private final int ownProcessId;
-        private final String user;
+        private final UserIdentity user;
 
-        Control(int ownProcessId, String user) {
+        Control(int ownProcessId, UserIdentity user) {
             this.ownProcessId = ownProcessId;
             this.user = user;
         }
@@ -122,7 +123,7 @@ final class SessionRegistry {
                 throw new ArimadbException(
                         ErrorCode.INSUFFICIENT_PRIVILEGE,
                         "only an administrator or user \"%s\" may signal session %d"
-                                .formatted(entry.session.getUser(), processId));
+                                .formatted(entry.session.getUser().name(), processId));
             }
             if (terminate) {
                 entry.session.terminateSession();

@@ -29,6 +29,10 @@ class GrantTest extends SqlTestBase {
     void createTableAndUser() throws SQLException {
         execute("CREATE USER grant_loader PASSWORD 'password'");
         execute("CREATE TABLE t (ts bigint, v float8); INSERT INTO t VALUES (1, 1)");
+        connectLoader();
+    }
+
+    private void connectLoader() throws SQLException {
         loader = EmbeddedCluster.connect(
                 EmbeddedCluster.getShared().getPort(), Map.of("user", "grant_loader", "password", "password"));
     }
@@ -128,6 +132,8 @@ class GrantTest extends SqlTestBase {
         execute("GRANT INSERT ON t TO grant_loader");
         execute("DROP USER grant_loader");
         execute("CREATE USER grant_loader PASSWORD 'password'");
+        loader.close();
+        connectLoader();
         assertSqlError(DENIED, () -> execute(loader, INSERT));
     }
 

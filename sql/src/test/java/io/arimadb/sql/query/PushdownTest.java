@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
@@ -95,8 +96,8 @@ class PushdownTest {
         int openResourceCount;
 
         @Override
-        public String getUser() {
-            return TABLE.owner();
+        public UserIdentity getUserIdentity() {
+            return UserIdentity.FIRST_ADMINISTRATOR;
         }
 
         @Override

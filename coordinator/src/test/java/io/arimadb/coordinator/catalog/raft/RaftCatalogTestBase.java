@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,8 @@ abstract class RaftCatalogTestBase {
 
     void createUser(int coordinatorId, String name) {
         cluster.getCatalog(coordinatorId)
-                .execute(CatalogCommands.createUser(User.FIRST_ADMINISTRATOR, new User(name, "verifier", false)));
+                .execute(CatalogCommands.createUser(
+                        UserIdentity.FIRST_ADMINISTRATOR, User.create(name, "verifier", false)));
     }
 
     void assertUserExists(String name, int... coordinatorIds) {

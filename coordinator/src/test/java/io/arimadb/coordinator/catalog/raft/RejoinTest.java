@@ -8,6 +8,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -120,8 +121,8 @@ class RejoinTest extends RaftCatalogTestBase {
     @Test
     void replacedFollowerCatchesUpFromSnapshotOfIdleLeader() throws IOException {
         startCluster(3);
-        CatalogCommand command =
-                CatalogCommands.alterUser(User.FIRST_ADMINISTRATOR, User.FIRST_ADMINISTRATOR, "v".repeat(300), null);
+        CatalogCommand command = CatalogCommands.alterUser(
+                UserIdentity.FIRST_ADMINISTRATOR, User.FIRST_ADMINISTRATOR, "v".repeat(300), null);
         await().atMost(CatalogCluster.TIMEOUT.multipliedBy(3))
                 .pollInterval(Duration.ofMillis(1))
                 .ignoreException(UncheckedIOException.class)

@@ -1,0 +1,65 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.model.Order;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredFit;
+import java.util.List;
+
+/**
+ * The options of a stored search as they were resolved at its submission, whatever the defaults are now. Releases before
+ * 0.3.0 stored only the given options, so their defaults are kept here.
+ */
+final class ResolvedOptions {
+    private final Search search;
+    /** Empty unless a release before 0.3.0 submitted the search. */
+    private final List<StoredFit> completeLegacyFits;
+
+    ResolvedOptions(Search search) {
+        this.search = search;
+        completeLegacyFits = search.definition().getResolvedOnGapCount() > 0
+                ? List.of()
+                : search.outcomesByFitId().values().stream()
+                        .filter(outcome -> outcome.getErrorCode().isEmpty())
+                        .map(StoredFits::parseOutcome)
+                        .toList();
+    }
+
+    OnGap getOnGap(long fitId) {
+        SearchDefinition definition = search.definition();
+        if (definition.getResolvedOnGapCount() > 0) {
+            return OnGap.valueOf(definition.getResolvedOnGap(Math.toIntExact(fitId - search.firstFitId())));
+        }
+        if (definition.hasOnGap()) {
+            return OnGap.valueOf(definition.getOnGap());
+        }
+        if (Order.parse(search.getOrder(fitId)).isSeasonal()) {
+            return OnGap.ERROR;
+        }
+        // Only a fit of 0.1.0 has no grid. Without one, the search gets the default of 0.2.0 for all its fits.
+        return completeLegacyFits.stream().allMatch(StoredFit::hasGrid) ? OnGap.BRIDGE : OnGap.IGNORE;
+    }
+
+    /** Throws if an earlier release, which may have inferred another time grid, fitted other rows than {@code fit}. */
+    void checkSameRows(StoredFit fit) {
+        boolean fillsGaps = OnGap.valueOf(fit.getOnGap()) != OnGap.IGNORE;
+        for (StoredFit earlier : completeLegacyFits) {
+            if (fit.getRowCount() != earlier.getRowCount()
+                    || (fillsGaps && earlier.hasGrid() && fit.getGapCount() != earlier.getGapCount())) {
+                throw new ArimadbException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        ("search_id %d began before an upgrade, on %d rows with %d gaps, but this release finds %d rows"
+                                        + " with %d gaps; submit the search again")
+                                .formatted(
+                                        search.id(),
+                                        earlier.getRowCount(),
+                                        earlier.getGapCount(),
+                                        fit.getRowCount(),
+                                        fit.getGapCount()));
+            }
+        }
+    }
+}
