@@ -21,6 +21,9 @@ final class CellAdvice {
         List<String> advice = new ArrayList<>();
         if (unit.isPresent() && file.units().containsKey(column)) {
             return "; its unit differs from " + file.units().get(column) + ", so convert the column to one unit";
+        } else if (isFormula(cell)) {
+            advice.add(
+                    "the cell holds a formula without its result, so recalculate and save the file in a spreadsheet program");
         } else if (periodAdvice.isPresent()) {
             advice.add("if the column numbers the periods of each date, pass " + periodAdvice.get());
         } else if (unit.isPresent()) {
@@ -34,5 +37,10 @@ final class CellAdvice {
             advice.add("if the column holds text, pass " + formatOption("--column-type", name + "=text"));
         }
         return advice.isEmpty() ? "" : "; " + String.join("; ", advice);
+    }
+
+    /** Excludes ="0012", with which a CSV file marks text. */
+    static boolean isFormula(String cell) {
+        return cell.matches("=[^\"=].*");
     }
 }

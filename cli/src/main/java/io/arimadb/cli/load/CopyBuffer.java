@@ -12,10 +12,20 @@ final class CopyBuffer {
     private final LongSummaryStatistics keys = new LongSummaryStatistics();
     private ByteBuffer buffer = ByteBuffer.allocate(1 << 19);
     private long nullCount;
+    private int lastRowPosition;
+    private long nullCountBeforeLastRow;
 
     void startRow(int fieldCount, long key) {
+        lastRowPosition = buffer.position();
+        nullCountBeforeLastRow = nullCount;
         reserveBytes(Short.BYTES).putShort((short) fieldCount);
         keys.accept(key);
+    }
+
+    /** Removes the last row, but not its key from {@link #getKeys}. */
+    void removeLastRow() {
+        buffer.position(lastRowPosition);
+        nullCount = nullCountBeforeLastRow;
     }
 
     void writeNull() {

@@ -10,17 +10,17 @@ final class EncodedPart {
     final KeySample keySample = new KeySample();
     final List<DeferredRow> deferredRows = new ArrayList<>();
     final Footer footer = new Footer();
-    long increasingStepCount;
-    long decreasingStepCount;
-    private long previousKey;
+    final KeyOrder keyOrder = new KeyOrder();
+    final ColumnTotals totals;
+
+    EncodedPart(int fieldCount) {
+        totals = new ColumnTotals(fieldCount);
+    }
 
     /** Starts a row in {@link #rows}, and records its key. */
     void startRow(Row row, int fieldCount, long key) {
-        if (rows.getKeys().getCount() > 0) {
-            increasingStepCount += key > previousKey ? 1 : 0;
-            decreasingStepCount += key < previousKey ? 1 : 0;
-        }
-        previousKey = key;
+        keyOrder.addRow(row, key);
+        totals.startRow(row, key);
         keySample.addRow(key, row);
         rows.startRow(fieldCount, key);
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the encoded parts of one file in order, and at its end decides what depends on all of them. */
 final class FileAssembler {
@@ -15,11 +16,14 @@ final class FileAssembler {
     private final KeySample keySample = new KeySample();
     private final List<DeferredRow> deferredRows = new ArrayList<>();
     private final Footer footer = new Footer();
-    private long increasingStepCount;
-    private long decreasingStepCount;
+    private final KeyOrder keyOrder = new KeyOrder();
+    private final ColumnTotals totals;
+    /** The latest part with rows. It is held back, since its last row may be a total. */
+    private @Nullable CopyBuffer heldRows;
 
     FileAssembler(RowEncoder encoder) {
         this.encoder = encoder;
+        totals = new ColumnTotals(encoder.getFieldCount());
     }
 
     RowEncoder getEncoder() {
@@ -30,18 +34,50 @@ final class FileAssembler {
         return keySample;
     }
 
-    void addPart(EncodedPart part) {
+    /** Returns the rows that are now final. */
+    Optional<CopyBuffer> addPart(EncodedPart part) {
         footer.append(part.footer);
         keySample.addAll(part.keySample);
         deferredRows.addAll(part.deferredRows);
-        increasingStepCount += part.increasingStepCount;
-        decreasingStepCount += part.decreasingStepCount;
+        keyOrder.append(part.keyOrder);
+        totals.append(part.totals);
+        if (part.rows.getKeys().getCount() == 0) {
+            return Optional.empty();
+        }
+        Optional<CopyBuffer> releasedRows = Optional.ofNullable(heldRows);
+        heldRows = part.rows;
+        return releasedRows;
     }
 
-    /** Returns the rows at clock changes. */
-    CopyBuffer finishFile() {
-        footer.reportNotes(encoder.getFile());
-        EncodedPart part = new EncodedPart();
+    /** Returns the remaining rows: those held back, and those at clock changes. */
+    List<CopyBuffer> finishFile() {
+        SourceFile file = encoder.getFile();
+        footer.reportNotes(file);
+        KeyParser parser = encoder.getKeyParser();
+        if (parser != null) {
+            keyOrder.checkClockTimes(file, parser);
+            if (parser.getTimeParser().hasAssumedUtc()) {
+                file.printNotice(
+                        encoder.getTimeColumn(),
+                        "reading times without an offset as UTC; for local times, pass --time-zone");
+            }
+        }
+        EncodedPart deferredPart = encodeDeferredRows();
+        CopyBuffer lastRows = heldRows;
+        heldRows = null;
+        if (lastRows == null) {
+            return List.of(deferredPart.rows);
+        }
+        deferredPart.totals.append(totals);
+        deferredPart.totals.findTotalRow().ifPresent(row -> {
+            lastRows.removeLastRow();
+            Footer.reportSkippedRow(file, row, "the total");
+        });
+        return List.of(lastRows, deferredPart.rows);
+    }
+
+    private EncodedPart encodeDeferredRows() {
+        EncodedPart part = new EncodedPart(encoder.getFieldCount());
         if (!deferredRows.isEmpty()) {
             KeyParser parser = requireNonNull(encoder.getKeyParser());
             Function<Row, String> seriesFunction = findSeriesFunction();
@@ -60,7 +96,7 @@ final class FileAssembler {
             keySample.addAll(part.keySample);
             deferredRows.clear();
         }
-        return part.rows;
+        return part;
     }
 
     private Function<Row, String> findSeriesFunction() {
@@ -80,8 +116,7 @@ final class FileAssembler {
 
     /** Returns 1 if the file's times mostly increase, -1 if they mostly decrease, and 0 if it has no order. */
     private int getDirection() {
-        long stepCount = increasingStepCount + decreasingStepCount;
-        if (stepCount == 0) {
+        if (!keyOrder.hasSteps()) {
             return deferredRows
                             .getLast()
                             .localTime()
@@ -89,7 +124,6 @@ final class FileAssembler {
                     ? -1
                     : 1;
         }
-        long balance = increasingStepCount - decreasingStepCount;
-        return 3 * Math.abs(balance) < stepCount ? 0 : Long.signum(balance);
+        return keyOrder.getDirection();
     }
 }

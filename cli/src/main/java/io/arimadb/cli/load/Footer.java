@@ -42,14 +42,16 @@ final class Footer {
         if (!hasDataRow) {
             throwFirstError();
         }
-        for (Note note : notes) {
-            file.noticeConsumer()
-                    .accept("%s: skipping the footer %s"
-                            .formatted(
-                                    file.input().describeLocation(note.row),
-                                    quoteForMessage(
-                                            String.join(" ", note.row.cells()).strip())));
-        }
+        notes.forEach(note -> reportSkippedRow(file, note.row, "the footer"));
+    }
+
+    static void reportSkippedRow(SourceFile file, Row row, String description) {
+        file.noticeConsumer()
+                .accept("%s: skipping %s %s"
+                        .formatted(
+                                file.input().describeLocation(row),
+                                description,
+                                quoteForMessage(String.join(" ", row.cells()).strip())));
     }
 
     private void throwFirstError() {

@@ -82,6 +82,17 @@ final class KeyParser {
         return parser.isStartOfDay(row.getCell(timeColumn));
     }
 
+    /** Returns whether the row's time of day is written as midnight at the start of its date, and not as 24:00. */
+    boolean isWrittenAsMidnight(Row row) {
+        String cell = row.getCell(getClockColumn());
+        if (hasPeriods || cell.matches("(.*[ T])?24:?00.*")) {
+            return false;
+        }
+        return secondColumn == ColumnMapping.ABSENT
+                ? cell.contains(":") && parser.isStartOfDay(cell)
+                : parseTimeOfDay(LocalDate.EPOCH, cell).micros() == 0;
+    }
+
     /** Periods count elapsed time from local midnight, so a day with a clock change has fewer or more of them. */
     Instant getPeriodStart(Day day, long periodIndex) {
         LoadOptions options = file.options();
@@ -172,6 +183,9 @@ final class KeyParser {
                     time = hasPeriods
                             ? parsePeriodStart(rowDay, parsePeriod(row.getCell(column)))
                             : parseTimeOfDay(rowDay.date, row.getCell(column));
+                }
+                if (file.options().midnight == LoadOptions.Midnight.END && isWrittenAsMidnight(row)) {
+                    time = new ParsedTime(time.micros() + DateTimes.MICROS_PER_DAY, time.isInstant(), time.isRepeat());
                 }
                 if (time.isInstant() || !(hasPeriods || parser.isZoned())) {
                     isDeferred = false;

@@ -21,6 +21,11 @@ import picocli.CommandLine.Option;
 
 /** How {@code load} interprets the cells of its files. */
 final class LoadOptions {
+    enum Midnight {
+        START,
+        END
+    }
+
     @Option(
             names = "--time-column",
             paramLabel = "COLUMN",
@@ -68,8 +73,16 @@ final class LoadOptions {
     @Option(
             names = "--where",
             paramLabel = "COLUMN=VALUE",
-            description = "Loads only the rows with this text. Repeatable.")
-    Map<String, String> filters = new LinkedHashMap<>();
+            description = "Loads only the rows with this text. Repeatable: values for one column are alternatives.")
+    List<String> filters = new ArrayList<>();
+
+    @Option(
+            names = "--midnight",
+            paramLabel = "start|end",
+            description =
+                    "Whether 00:00 starts or ends its date (default: start, or refused if the order implies end).")
+    @Nullable
+    Midnight midnight;
 
     @Option(
             names = "--time-zone",
@@ -134,6 +147,14 @@ final class LoadOptions {
         }
         if (!dateColumns.isEmpty() && timeColumn != null) {
             throw new InvalidInputException("--date-columns and --time-column cannot be combined");
+        }
+        for (String filter : filters) {
+            if (!filter.contains("=")) {
+                throw new InvalidInputException("--where takes COLUMN=VALUE, but is %s", filter);
+            }
+        }
+        if (midnight != null && getPeriodColumn() != null) {
+            throw new InvalidInputException("--midnight cannot be combined with --period-column or --unpivot");
         }
         columnTypes.values().forEach(LoadOptions::parseType);
         if (periodMinutes < 0 || (periodMinutes > 0 && MINUTES_PER_DAY % periodMinutes != 0)) {

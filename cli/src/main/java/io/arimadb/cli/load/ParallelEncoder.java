@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -61,14 +62,18 @@ final class ParallelEncoder {
                 FileAssembler assembler = result.assembler;
                 SourceFile file = assembler.getEncoder().getFile();
                 if (result.part == null) {
-                    sink.accept(file.input(), assembler.finishFile());
+                    for (CopyBuffer rows : assembler.finishFile()) {
+                        sink.accept(file.input(), rows);
+                    }
                     samplesByColumns
                             .computeIfAbsent(file.columnNames(), _ -> new KeySample())
                             .addAll(assembler.getKeySample());
                     remainingFileCount--;
                 } else {
-                    assembler.addPart(result.part);
-                    sink.accept(file.input(), result.part.rows);
+                    Optional<CopyBuffer> rows = assembler.addPart(result.part);
+                    if (rows.isPresent()) {
+                        sink.accept(file.input(), rows.get());
+                    }
                     progress.stepBy(result.byteCount);
                 }
             }

@@ -34,6 +34,7 @@ final class RowEncoder {
 
     /** A column of the table and the index of the file's column that fills it. */
     private record Field(
+            int index,
             ColumnType type,
             PgType pgType,
             int source,
@@ -51,7 +52,7 @@ final class RowEncoder {
                     ? new TimeParser(
                             type, FormatDetector.detectDateFormat(file, source, false), file.options().timeZone)
                     : null;
-            fields.add(new Field(type, ColumnTypes.toPgType(type), source, isKey, timeParser));
+            fields.add(new Field(index, type, ColumnTypes.toPgType(type), source, isKey, timeParser));
         }
         keyField = fields.get(schema.timeColumnIndex());
         String secondName = file.options().getSecondTimeColumn();
@@ -97,8 +98,12 @@ final class RowEncoder {
         return keyParser;
     }
 
+    int getFieldCount() {
+        return fields.size();
+    }
+
     EncodedPart encodePart(FilePart filePart) {
-        EncodedPart part = new EncodedPart();
+        EncodedPart part = new EncodedPart(fields.size());
         KeyParser.Receiver receiver = new KeyParser.Receiver() {
             @Override
             public void acceptKey(Row row, long key) {
@@ -144,7 +149,7 @@ final class RowEncoder {
             }
             String cell = field.source == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source);
             try {
-                encodeCell(cell, field, part.rows);
+                encodeCell(cell, field, part);
             } catch (ArimadbException e) {
                 throw file.createCellError(
                         row,
@@ -192,7 +197,8 @@ final class RowEncoder {
                 || readings.stream().anyMatch(field -> !file.options().isMissing(row.getCell(field.source)));
     }
 
-    private void encodeCell(String cell, Field field, CopyBuffer buffer) {
+    private void encodeCell(String cell, Field field, EncodedPart part) {
+        CopyBuffer buffer = part.rows;
         if (field.type == ColumnType.TEXT ? cell.isEmpty() : file.options().isMissing(cell)) {
             buffer.writeNull();
         } else if (field.timeParser != null) {
@@ -201,18 +207,22 @@ final class RowEncoder {
             String number = field.source == periodColumn
                     ? Integer.toString(KeyParser.parsePeriod(cell).number())
                     : cell;
-            encodeNumber(number, field, buffer);
+            encodeNumber(number, field, part);
         } else {
             buffer.writeBytes(field.pgType.encodeBinary(field.pgType.parseText(cell, ZoneOffset.UTC)));
         }
     }
 
-    private void encodeNumber(String cell, Field field, CopyBuffer buffer) {
+    private void encodeNumber(String cell, Field field, EncodedPart part) {
         if (field.type.isFloatingPoint()) {
             byte[] bytes = decimalSeparator.normalizeNumber(cell).getBytes(UTF_8);
-            buffer.writeDouble(field.type, TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType));
+            double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType);
+            part.rows.writeDouble(field.type, value);
+            part.totals.setValue(field.index, value);
         } else {
-            buffer.writeLong(field.type, parseInteger(cell, field.pgType));
+            long value = parseInteger(cell, field.pgType);
+            part.rows.writeLong(field.type, value);
+            part.totals.setValue(field.index, field.source == periodColumn ? 0 : (double) value);
         }
     }
 

@@ -9,8 +9,10 @@ import io.arimadb.cli.load.text.PeriodLabel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ final class RowLayout {
 
     private final Path path;
     private final List<String> fileColumnNames;
-    private final Map<Integer, String> filters = new HashMap<>();
+    private final Map<Integer, Set<String>> filters = new HashMap<>();
     private final List<Integer> dateColumns;
     private final List<Integer> unpivotedColumns;
     private final List<String> periodLabels;
@@ -34,7 +36,11 @@ final class RowLayout {
     RowLayout(Path path, List<String> fileColumnNames, List<String> dateColumnNames, LoadOptions options) {
         this.path = path;
         this.fileColumnNames = fileColumnNames;
-        options.filters.forEach((name, value) -> filters.put(getFileColumn(name), value));
+        for (String filter : options.filters) {
+            List<String> parts = Splitter.on('=').limit(2).splitToList(filter);
+            filters.computeIfAbsent(getFileColumn(parts.getFirst()), _ -> new HashSet<>())
+                    .add(parts.getLast());
+        }
         dateColumns = dateColumnNames.stream().map(this::getFileColumn).toList();
         unpivotedColumns = options.unpivotRange == null ? List.of() : getFileColumns(options.unpivotRange);
         periodLabels = getPeriodLabels(options.firstPeriod);
@@ -98,7 +104,7 @@ final class RowLayout {
     void convertRow(Row row, Consumer<Row> consumer) {
         if (!filters.isEmpty()
                 && !filters.entrySet().stream()
-                        .allMatch(filter -> row.getCell(filter.getKey()).equals(filter.getValue()))) {
+                        .allMatch(filter -> filter.getValue().contains(row.getCell(filter.getKey())))) {
             return;
         }
         if (dateColumns.isEmpty() && unpivotedColumns.isEmpty()) {

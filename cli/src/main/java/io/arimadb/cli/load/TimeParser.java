@@ -15,15 +15,21 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the cells of one temporal column to stored values: days or microseconds since 1970.
  *
  * @param timeZone the zone of text without an offset; null means UTC for a timestamptz column
+ * @param hasOffsets whether the column's cells state their offsets; set by the first cell if {@code timeZone} is null
  */
 record TimeParser(
-        ColumnType type, DateFormat format, @Nullable ZoneId timeZone, ZoneAbbreviations abbreviations) {
+        ColumnType type,
+        DateFormat format,
+        @Nullable ZoneId timeZone,
+        ZoneAbbreviations abbreviations,
+        AtomicReference<@Nullable Boolean> hasOffsets) {
     private static final CharMatcher ZONE_PADDING = CharMatcher.anyOf("() ");
 
     /**
@@ -35,7 +41,7 @@ record TimeParser(
     record ParsedTime(long micros, boolean isInstant, boolean isRepeat) {}
 
     TimeParser(ColumnType type, DateFormat format, @Nullable ZoneId timeZone) {
-        this(type, format, timeZone, new ZoneAbbreviations(timeZone));
+        this(type, format, timeZone, new ZoneAbbreviations(timeZone), new AtomicReference<>());
     }
 
     /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
@@ -86,6 +92,9 @@ record TimeParser(
             throw new InvalidInputException(
                     "the suffix marks the hour that repeats when clocks go back; pass the file's zone with --time-zone, and use a timestamptz column");
         }
+        if (timeZone == null && type == ColumnType.TIMESTAMPTZ) {
+            checkOffsetIsConsistent(time.isInstant);
+        }
         long micros = time.micros;
         if (timeZone != null && type == ColumnType.TIMESTAMPTZ && !time.isInstant) {
             micros = DateTimes.toEpochMicros(DateTimes.toInstant(DateTimes.toLocalDateTime(micros), timeZone));
@@ -114,8 +123,24 @@ record TimeParser(
         return type == ColumnType.TIMESTAMPTZ && timeZone != null;
     }
 
+    /** Returns whether times without an offset have been read as UTC, for lack of --time-zone. */
+    boolean hasAssumedUtc() {
+        return Boolean.FALSE.equals(hasOffsets.get());
+    }
+
     ZoneId getZone() {
         return timeZone == null ? ZoneOffset.UTC : timeZone;
+    }
+
+    /** Beside times with an offset, those without one are local, and UTC is no safe default. */
+    private void checkOffsetIsConsistent(boolean hasOffset) {
+        if (hasOffsets.get() == null) {
+            hasOffsets.compareAndSet(null, hasOffset);
+        }
+        if (!Boolean.valueOf(hasOffset).equals(hasOffsets.get())) {
+            throw new InvalidInputException(
+                    "only some times of this column name a zone or an offset; pass the zone of the others with --time-zone");
+        }
     }
 
     private static long parseInstantMicros(String isoText) {

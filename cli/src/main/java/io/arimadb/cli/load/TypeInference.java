@@ -56,7 +56,8 @@ final class TypeInference {
         }
         List<String> distinctValues = values.stream().distinct().toList();
         boolean hasReadings = distinctValues.size() > 2 && isMajority(distinctValues, TypeInference::isReading);
-        return hasReadings ? ColumnType.DOUBLE_PRECISION : ColumnType.TEXT;
+        boolean hasFormulas = isMajority(values, CellAdvice::isFormula);
+        return hasReadings || hasFormulas ? ColumnType.DOUBLE_PRECISION : ColumnType.TEXT;
     }
 
     /** Says so if a column that was inferred to be text holds numbers. */

@@ -134,6 +134,35 @@ class ClockChangeTest {
         loadIntoNewTable(writeTimes(date + " ", times)).assertIsSeries(firstTime, 60, 4);
     }
 
+    @ParameterizedTest
+    @CsvSource({"01:00 02:00_(CEST) 02:00_(CET) 03:00", "01:00+02:00 02:00+02:00 02:00+01:00 03:00"})
+    void requiresZoneIfOnlySomeTimesNameOne(String times) throws Exception {
+        Path file = writeTimes("2024-10-27 ", times);
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("only some", "--time-zone");
+        loadIntoNewTable(file, "--time-zone=Europe/Berlin").assertIsSeries("2024-10-26T23:00", 60, 4);
+    }
+
+    @Test
+    void requiresZoneForOtherColumnAndReportsAssumedUtc() throws Exception {
+        Path file = writeFile("ts,read_at", List.of("1,2024-01-31 10:00", "2,2024-01-31 11:00 CET"));
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--time-column=ts"))
+                .hasMessageContainingAll("read_at", "only some");
+        assertThat(loadIntoNewTable(writeTimes("2024-01-31 ", "10:00"), "--column-type=time=timestamp with time zone")
+                        .getNotice("as UTC"))
+                .contains("--time-zone");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "00:00 01:00 02:00 02:00 03:00, line 5",
+        "01:30 02:00 02:30 02:00 02:30 03:00, line 5",
+        "03:30 03:00 02:30 02:00 02:30 02:00, line 6"
+    })
+    void advisesZoneForRepeatedHour(String times, String location) throws Exception {
+        assertThat(loadIntoNewTable(writeTimes("2024-10-27 ", times)).getNotice("the time repeats"))
+                .contains(location, "--time-zone");
+    }
+
     @Test
     void refusesAmbiguousAbbreviationWithoutZone() throws Exception {
         Path file = writeTimes("2024-01-31 ", "12:00_CST");

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -19,6 +21,8 @@ import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkbookTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-01-31T00:00");
@@ -108,6 +112,44 @@ class WorkbookTest {
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("row 3", "=B2*2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [h]:mm           | 1.0416666667 | 25:00
+            [hh]:mm:ss       | 2.5003472222 | 60:00:30
+            0.0 kWh          | 4382.5       | 4382.5
+            '#,##0 days'     | 45322        | 45322
+            General kWh      | 0.5          | 0.5
+            hh:mm:ss.000     | 0.5          | 12:00
+            """)
+    void readsNumberByItsFormat(String format, double value, String expectedText) throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 0, "date", "v");
+            writeRow(sheet, 1, "2024-01-31");
+            sheet.value(1, 1, value);
+            sheet.style(1, 1).format(format).set();
+        });
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-01-31|" + expectedText);
+    }
+
+    @Test
+    void readsIsoDateCell() throws Exception {
+        Path file = writeCells("<c r='A2' t='d'><v>2024-01-31T13:30:00</v></c><c r='B2'><v>5</v></c>");
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-01-31 13:30:00|5");
+    }
+
+    @Test
+    void distinguishesEmptyResultFromMissingResult() throws Exception {
+        String cells = "<c r='A2'><v>1</v></c><c r='B2' t='str'><f>IF(A2,\"\",1)</f>%s</c>";
+        Path withoutResult = writeCells(cells.formatted(""));
+        assertThatThrownBy(() -> loadIntoNewTable(withoutResult))
+                .hasMessageContainingAll("row 2", "column \"v\"", "formula without its result");
+        Path file = writeCells(cells.formatted("<v></v>"));
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("1|NULL");
+        replaceText(file, "xl/workbook.xml", "</workbook>", "<calcPr fullCalcOnLoad='1'/></workbook>");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("formula without its result");
+    }
+
     @Test
     void refusesOtherArchiveAndTruncatedWorkbook() throws Exception {
         Path archive = directory.resolve("data.zip");
@@ -123,6 +165,20 @@ class WorkbookTest {
     private static void writeRow(Worksheet sheet, int row, String... cells) {
         for (int column = 0; column < cells.length; column++) {
             sheet.value(row, column, cells[column]);
+        }
+    }
+
+    /** Writes a workbook with the columns ts and v, and one row of {@code cellsXml}. */
+    private Path writeCells(String cellsXml) throws IOException {
+        Path file = writeWorkbook(workbook -> writeRow(workbook.newWorksheet("Load"), 0, "ts", "v"));
+        replaceText(file, "xl/worksheets/sheet1.xml", "</sheetData>", "<row r='2'>" + cellsXml + "</row></sheetData>");
+        return file;
+    }
+
+    private static void replaceText(Path file, String entryName, String oldText, String newText) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
+            Path entry = archive.getPath(entryName);
+            Files.writeString(entry, Files.readString(entry).replace(oldText, newText));
         }
     }
 

@@ -60,7 +60,10 @@ public record ReadingStatistics(
     /** A few duplicates are repeated readings. Many are separate series or periods, which must not be averaged. */
     private String createDuplicateAdvice(SeriesColumns columns) {
         if ((duplicates.count() <= 2 && keyCount > 2 * duplicates.count()) || duplicates.count() < keyCount / 20) {
-            return "set on_duplicate => 'mean', 'min' or 'max'";
+            return "set on_duplicate => 'mean', 'min' or 'max'"
+                    + (columns.keyType() == SeriesColumns.KeyType.TIMESTAMP
+                            ? "; but if it is a local time that repeats when clocks go back, load the file into a new table with arimadb load --time-zone"
+                            : "");
         }
         String dateAdvice = "if they are periods of a day, make a time from the date and the period"
                 + " (arimadb load --period-column)";

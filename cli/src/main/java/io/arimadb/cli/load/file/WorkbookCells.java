@@ -4,9 +4,11 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.dhatim.fastexcel.reader.Cell;
 import org.dhatim.fastexcel.reader.CellType;
@@ -15,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Converts the cells of a worksheet to text. Only its number format distinguishes a date from a number. */
 final class WorkbookCells {
     /** The parts of a number format that are not placeholders: literals, escapes, colors and locales. */
-    private static final Pattern FORMAT_LITERAL = Pattern.compile("\"[^\"]*\"|[\\\\_*].|\\[(?!h+\\])[^\\]]*\\]");
+    private static final Pattern FORMAT_LITERAL = Pattern.compile("\"[^\"]*\"|[\\\\_*].|\\[(?![hms]+\\])[^\\]]*\\]");
+
+    /** A digit placeholder, other than for fractions of a second, makes the format's letters a unit, as in 0.0 kWh. */
+    private static final Pattern NUMBER_FORMAT = Pattern.compile("(?<!s\\]?[.,]0{0,8})0|[#?]|general");
 
     private static final Pattern LIKE_GROUPED_INTEGER = Pattern.compile("-?\\d{1,3}\\.\\d{3}");
     /** The first serial number after the year 9999. */
@@ -23,20 +28,27 @@ final class WorkbookCells {
 
     private WorkbookCells() {}
 
-    /** Returns the stored value, whatever precision the cell displays. A formula without a result yields its text. */
-    static String formatCell(@Nullable Cell cell) {
+    /**
+     * Returns the stored value, whatever precision the cell displays. A formula without a result yields its text.
+     *
+     * @param isCalculated false if the workbook's writer left the formulas to the application that opens it
+     */
+    static String formatCell(@Nullable Cell cell, boolean isCalculated) {
         if (cell == null) {
             return "";
         }
         if (cell.getValue() instanceof BigDecimal number) {
             return formatNumber(cell, number);
         }
-        boolean lacksResult = cell.getType() == CellType.FORMULA && cell.getValue() == null && !hasEmptyResult(cell);
+        boolean lacksResult = cell.getType() == CellType.FORMULA
+                && cell.getValue() == null
+                && cell.getFormula() != null
+                && !(isCalculated && hasEmptyResult(cell));
         return lacksResult ? "=" + cell.getFormula() : cell.getText().trim();
     }
 
     private static boolean hasEmptyResult(Cell cell) {
-        return cell.getFormula() == null || cell.getFormula().contains("\"\"");
+        return cell.getRawValue() != null && cell.getFormula().contains("\"\"");
     }
 
     private static String formatNumber(Cell cell, BigDecimal number) {
@@ -45,7 +57,13 @@ final class WorkbookCells {
                 .replaceAll(""));
         boolean hasDate = CharMatcher.anyOf("yd").matchesAnyOf(format);
         boolean hasTime = CharMatcher.anyOf("hs").matchesAnyOf(format);
-        if ((hasDate || hasTime) && number.signum() >= 0 && number.compareTo(SERIAL_LIMIT) < 0) {
+        if (format.contains("[")) {
+            return formatDuration(number);
+        }
+        if ((hasDate || hasTime)
+                && !NUMBER_FORMAT.matcher(format).find()
+                && number.signum() >= 0
+                && number.compareTo(SERIAL_LIMIT) < 0) {
             // Series such as =A1+1/48 drift by milliseconds, so a time is as precise as its format.
             LocalDateTime time = format.contains("s.0")
                     ? cell.asDate()
@@ -61,5 +79,18 @@ final class WorkbookCells {
         String text = number.toString();
         // The zero keeps 1.024 from being ambiguous between the decimal separators.
         return LIKE_GROUPED_INTEGER.matcher(text).matches() ? text + "0" : text;
+    }
+
+    /** Formats elapsed time, as in [h]:mm, with hours that continue past 24. */
+    private static String formatDuration(BigDecimal days) {
+        Duration duration = Duration.ofSeconds(
+                Math.round(Math.abs(days.doubleValue()) * Duration.ofDays(1).toSeconds()));
+        return String.format(
+                        Locale.ROOT,
+                        "%s%02d:%02d",
+                        days.signum() < 0 ? "-" : "",
+                        duration.toHours(),
+                        duration.toMinutesPart())
+                + (duration.toSecondsPart() == 0 ? "" : String.format(Locale.ROOT, ":%02d", duration.toSecondsPart()));
     }
 }

@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipFile;
 import org.dhatim.fastexcel.reader.ExcelReaderException;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
@@ -28,6 +27,7 @@ final class WorkbookFile implements InputFile {
     private static final ReadingOptions WITH_CELL_FORMATS = new ReadingOptions(true, false);
 
     private final Path path;
+    private final WorkbookArchive archive;
     private final long byteCount;
     private final String sheetName;
     private final int firstColumn;
@@ -53,6 +53,11 @@ final class WorkbookFile implements InputFile {
     WorkbookFile(Path path, FileOptions options) throws IOException {
         this.path = path;
         byteCount = Files.size(path);
+        try {
+            archive = WorkbookArchive.open(path);
+        } catch (IOException e) {
+            throw createReadError(e);
+        }
         sheetName = openWorkbook(workbook -> chooseSheet(workbook, options.sheet));
         List<Row> rows = openWorkbook(workbook -> readFirstRows(workbook, sheetName));
         firstColumn = rows.stream()
@@ -152,34 +157,34 @@ final class WorkbookFile implements InputFile {
         return candidates.getFirst();
     }
 
-    private static List<Row> readFirstRows(ReadableWorkbook workbook, String name) throws IOException {
+    private List<Row> readFirstRows(ReadableWorkbook workbook, String name) throws IOException {
         try (Stream<Row> rows = streamRows(workbook, name)) {
             return rows.limit(SAMPLE_ROW_COUNT).toList();
         }
     }
 
-    private static Stream<Row> streamRows(ReadableWorkbook workbook, String name) throws IOException {
+    private Stream<Row> streamRows(ReadableWorkbook workbook, String name) throws IOException {
         return workbook.findSheet(name)
                 .orElseThrow()
                 .openStream()
                 .map(row -> new Row(
                         row.getRowNum(),
-                        row.stream().map(WorkbookCells::formatCell).toList()))
+                        row.stream()
+                                .map(cell -> WorkbookCells.formatCell(cell, archive.isCalculated()))
+                                .toList()))
                 .filter(row -> row.getWidth() > 0);
     }
 
     private <T> T openWorkbook(WorkbookReader<T> reader) {
-        try (ZipFile archive = new ZipFile(path.toFile())) {
-            if (archive.stream().noneMatch(entry -> entry.getName().matches("xl/workbook\\d*\\.xml"))) {
-                throw new InvalidInputException(
-                        "%s is a ZIP archive, or a spreadsheet in another format than .xlsx; extract it, or save it as .xlsx or CSV",
-                        path);
-            }
-            try (ReadableWorkbook workbook = new ReadableWorkbook(path.toFile(), WITH_CELL_FORMATS)) {
-                return reader.readWorkbook(workbook);
-            }
+        try (ReadableWorkbook workbook =
+                new ReadableWorkbook(archive.readablePath().toFile(), WITH_CELL_FORMATS)) {
+            return reader.readWorkbook(workbook);
         } catch (IOException | ExcelReaderException | IllegalStateException e) {
-            throw new InvalidInputException("cannot read %s as an .xlsx workbook: %s", path, e.getMessage());
+            throw createReadError(e);
         }
+    }
+
+    private InvalidInputException createReadError(Exception cause) {
+        return new InvalidInputException("cannot read %s as an .xlsx workbook: %s", path, cause.getMessage());
     }
 }
