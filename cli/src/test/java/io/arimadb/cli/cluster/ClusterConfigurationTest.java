@@ -41,13 +41,27 @@ class ClusterConfigurationTest {
         assertThatThrownBy(() -> configureCluster("b", 2, 1)).hasMessageContaining("1, 3 or 5");
     }
 
+    @Test
+    void chunkRowsAreFixedAtCreation() {
+        ClusterOptions options = new ClusterOptions(0, 1, 1, null, null);
+        configureCluster("a", options.withChunkRows(500));
+        configureCluster("b", options);
+
+        assertThat(configureCluster("a", options).chunkRows()).isEqualTo(500);
+        assertThatThrownBy(() -> configureCluster("a", options.withChunkRows(501)))
+                .hasMessageContaining("--chunk-rows is 501, but was fixed at 500");
+        assertThatThrownBy(() -> configureCluster("b", options.withChunkRows(500)))
+                .hasMessageContaining("fixed at 1048576");
+        assertThatThrownBy(() -> options.withChunkRows(0)).hasMessageContainingAll("--chunk-rows", "2097152");
+    }
+
     private ClusterSpec configureCluster(String name, Integer coordinatorCount, int workerCount) {
+        return configureCluster(name, new ClusterOptions(0, coordinatorCount, workerCount, null, null));
+    }
+
+    private ClusterSpec configureCluster(String name, ClusterOptions options) {
         try {
-            LocalCluster.configure(
-                    directory.resolve(name),
-                    new ClusterOptions(0, coordinatorCount, workerCount, null, null),
-                    LaunchSettings.DEFAULT,
-                    true);
+            LocalCluster.configure(directory.resolve(name), options, LaunchSettings.DEFAULT, true);
             return ClusterSpec.read(directory.resolve(name));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

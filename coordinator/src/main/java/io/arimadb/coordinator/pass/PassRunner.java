@@ -47,7 +47,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     private static final AtomicLong PASS_SEQUENCE = new AtomicLong();
 
     /** A summary's history of at least this length goes from worker to worker. The coordinator caches shorter ones. */
-    private static final int MIN_PEER_HISTORY_LENGTH = 1 << 13;
+    private static final int MIN_PEER_HISTORY_LENGTH = Integer.getInteger("arimadb.minPeerHistoryLength", 1 << 13);
 
     /** One result for each task of a pass. */
     public record PassResult(List<TaskResult> results, PassReport report) {}

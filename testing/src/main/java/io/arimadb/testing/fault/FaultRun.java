@@ -99,6 +99,8 @@ public final class FaultRun {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
                 List<String> javaOptions = new ArrayList<>(super.getJavaOptions(node));
+                // The workload's series are too short for most summaries to read their histories from peers otherwise.
+                javaOptions.add("-Darimadb.minPeerHistoryLength=1");
                 if (faults.kinds().contains(FaultKind.STALLED_DISK)
                         || faults.kinds().contains(FaultKind.FULL_DISK)) {
                     javaOptions.addAll(disks.getJavaOptions(node));

@@ -82,11 +82,13 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
     private long countRows(List<Change> changes) {
         RangeSet<Long> keys = TreeRangeSet.create();
         changes.stream().sorted(Comparator.comparingInt(Change::id)).forEach(change -> {
-            Range<Long> range = Range.closedOpen((long) change.firstKey(), (long) change.getEndKey());
-            if (change.kind() == Change.Kind.DELETE) {
-                keys.remove(range);
-            } else {
-                keys.add(range);
+            for (Change.Run run : change.runs()) {
+                Range<Long> range = Range.closedOpen((long) run.firstKey(), (long) run.getEndKey());
+                if (change.kind() == Change.Kind.DELETE) {
+                    keys.remove(range);
+                } else {
+                    keys.add(range);
+                }
             }
         });
         keys.remove(Range.lessThan(search.spec().firstKey()));

@@ -24,14 +24,15 @@ final class Rows {
     static Rows applyChanges(Collection<Change> changes) {
         List<Change> ordered =
                 changes.stream().sorted(Comparator.comparingInt(Change::id)).toList();
-        int firstKey = ordered.stream().mapToInt(Change::firstKey).min().orElse(0);
+        List<Change.Run> runs =
+                ordered.stream().flatMap(change -> change.runs().stream()).toList();
+        int firstKey = runs.stream().mapToInt(Change.Run::firstKey).min().orElse(0);
         double[] valuesByKey =
-                new double[ordered.stream().mapToInt(Change::getEndKey).max().orElse(0) - firstKey];
+                new double[runs.stream().mapToInt(Change.Run::getEndKey).max().orElse(0) - firstKey];
         Arrays.fill(valuesByKey, Double.NaN);
-        for (Change change : ordered) {
-            for (int index = 0; index < change.values().length(); index++) {
-                valuesByKey[change.firstKey() - firstKey + index] =
-                        change.values().get(index);
+        for (Change.Run run : runs) {
+            for (int index = 0; index < run.values().length(); index++) {
+                valuesByKey[run.firstKey() - firstKey + index] = run.values().get(index);
             }
         }
         Rows rows = new Rows(ordered.size() + valuesByKey.length);

@@ -1,5 +1,7 @@
 package io.arimadb.testing.history;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.ImmutableListMultimap;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.common.Blocking;
@@ -154,9 +156,8 @@ final class WorkloadClient implements AutoCloseable {
         if (change == null) {
             return false;
         }
-        Ending ending = requestedEnding == Ending.AUTOCOMMIT && change.kind() != Change.Kind.APPEND
-                ? Ending.COMMIT
-                : requestedEnding;
+        Ending ending =
+                requestedEnding == Ending.AUTOCOMMIT && change.kind().deletesKeys() ? Ending.COMMIT : requestedEnding;
         Outcome outcome = Outcome.ABORTED;
         boolean isCommitSent = ending == Ending.AUTOCOMMIT;
         long commitStart = Interval.readClock();
@@ -183,9 +184,10 @@ final class WorkloadClient implements AutoCloseable {
     }
 
     private void sendStatements(String table, Change change) throws SQLException {
-        if (change.kind() != Change.Kind.APPEND) {
-            session.executeStatement("DELETE FROM %s WHERE ts BETWEEN %d AND %d"
-                    .formatted(table, change.firstKey(), change.getEndKey() - 1));
+        if (change.kind().deletesKeys()) {
+            session.executeStatement(change.runs().stream()
+                    .map(run -> "ts BETWEEN %d AND %d".formatted(run.firstKey(), run.getEndKey() - 1))
+                    .collect(joining(" OR ", "DELETE FROM " + table + " WHERE ", "")));
         }
         Rows rows = Rows.applyChanges(List.of(change));
         if (random.nextBoolean()) {
@@ -205,9 +207,7 @@ final class WorkloadClient implements AutoCloseable {
 
     private void recordWrite(WorkloadTable table, long commitStart, Change change, Outcome outcome) {
         recorder.accept(new Event.Write(table.getName(), Interval.measureFrom(commitStart), change, outcome));
-        if (outcome != Outcome.UNKNOWN) {
-            table.unlockKeys(change);
-        }
+        table.recordOutcome(change, outcome);
     }
 
     private Event.Poll readFits(String table, String requestId, String sql) throws SQLException {

@@ -5,10 +5,12 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.readings.OnGap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Generates the changes and searches of one table. A change locks its keys until its outcome is known, so concurrent
@@ -25,10 +27,18 @@ public final class WorkloadTable {
             "(0,2,2); (2,1,1)(1,0,0)[12]",
             "(1,1,1)(0,1,1)[12]");
 
+    /** A settlement replaces up to one day in this many, where a day is {@link #PERIOD} keys. */
+    private static final int DAYS_PER_SETTLED_DAY = 20;
+
+    private static final int MAX_SETTLED_DAY_COUNT = 8000;
+
     private final String name;
     private final int initialRowCount;
     private final double[] series;
     private final RangeSet<Integer> lockedKeys = TreeRangeSet.create();
+    /** The keys before {@code endKey} that have no row, unless they are locked. */
+    private final RangeSet<Integer> missingKeys = TreeRangeSet.create();
+
     private int endKey;
     private int lastChangeId;
 
@@ -43,25 +53,31 @@ public final class WorkloadTable {
     }
 
     synchronized Change createInitialChange(RandomGenerator random) {
-        return lockChange(Change.Kind.APPEND, 0, initialRowCount, random);
+        return lockChange(Change.Kind.APPEND, List.of(Range.closedOpen(0, initialRowCount)), random);
     }
 
     /** Returns empty if the chosen keys are locked. */
     synchronized Optional<Change> createChange(RandomGenerator random) {
-        int keyCount = 1 + random.nextInt(random.nextBoolean() ? 8 : Math.min(20_000, initialRowCount / 100));
-        if (random.nextInt(5) < 2 && endKey + keyCount <= series.length) {
-            return Optional.of(lockChange(Change.Kind.APPEND, endKey, keyCount, random));
-        }
-        int firstKey = random.nextInt(endKey - keyCount);
-        if (lockedKeys.intersects(Range.closedOpen(firstKey, firstKey + keyCount))) {
-            return Optional.empty();
-        }
-        Change.Kind kind = random.nextInt(8) == 0 ? Change.Kind.DELETE : Change.Kind.CORRECTION;
-        return Optional.of(lockChange(kind, firstKey, keyCount, random));
+        return switch (random.nextInt(10)) {
+            case 0 -> createSettlement(random);
+            case 1 -> createLateRows(random);
+            default -> createRangeChange(random);
+        };
     }
 
-    synchronized void unlockKeys(Change change) {
-        lockedKeys.remove(Range.closedOpen(change.firstKey(), change.getEndKey()));
+    /** Unlocks the keys of {@code change} if its outcome is known. */
+    synchronized void recordOutcome(Change change, Outcome outcome) {
+        if (outcome == Outcome.UNKNOWN) {
+            return;
+        }
+        for (Change.Run run : change.runs()) {
+            lockedKeys.remove(run.getKeys());
+            if (outcome == Outcome.ACKNOWLEDGED && change.kind() == Change.Kind.DELETE) {
+                missingKeys.add(run.getKeys());
+            } else if (outcome == Outcome.ACKNOWLEDGED) {
+                missingKeys.remove(run.getKeys());
+            }
+        }
     }
 
     SearchSpec createSearch(RandomGenerator random) {
@@ -76,16 +92,61 @@ public final class WorkloadTable {
                 random.nextInt(3) != 0);
     }
 
+    private Optional<Change> createRangeChange(RandomGenerator random) {
+        int keyCount = 1 + random.nextInt(random.nextBoolean() ? 8 : Math.min(20_000, initialRowCount / 100));
+        if (random.nextInt(5) < 2 && endKey + keyCount <= series.length) {
+            return Optional.of(
+                    lockChange(Change.Kind.APPEND, List.of(Range.closedOpen(endKey, endKey + keyCount)), random));
+        }
+        int firstKey = random.nextInt(endKey - keyCount);
+        return tryLockChange(
+                chooseDeletingKind(random), Stream.of(Range.closedOpen(firstKey, firstKey + keyCount)), random);
+    }
+
+    /** Replaces or deletes single days all over the series. */
+    private Optional<Change> createSettlement(RandomGenerator random) {
+        int dayCount = endKey / PERIOD;
+        int settledCount = 1 + random.nextInt(Math.min(MAX_SETTLED_DAY_COUNT, dayCount / DAYS_PER_SETTLED_DAY));
+        List<Range<Integer>> days = random.ints(settledCount, 0, dayCount)
+                .distinct()
+                .mapToObj(day -> Range.closedOpen(day * PERIOD, (day + 1) * PERIOD))
+                .toList();
+        return tryLockChange(chooseDeletingKind(random), days.stream(), random);
+    }
+
+    /** Fills about half of the gaps that deletions and aborted appends have left. */
+    private Optional<Change> createLateRows(RandomGenerator random) {
+        return tryLockChange(
+                Change.Kind.LATE_ROWS, missingKeys.asRanges().stream().filter(_ -> random.nextBoolean()), random);
+    }
+
+    private static Change.Kind chooseDeletingKind(RandomGenerator random) {
+        return random.nextInt(8) == 0 ? Change.Kind.DELETE : Change.Kind.CORRECTION;
+    }
+
+    /** Skips the ranges that have a locked key. */
+    private Optional<Change> tryLockChange(
+            Change.Kind kind, Stream<Range<Integer>> candidates, RandomGenerator random) {
+        List<Range<Integer>> ranges =
+                candidates.filter(keys -> !lockedKeys.intersects(keys)).toList();
+        return ranges.isEmpty() ? Optional.empty() : Optional.of(lockChange(kind, ranges, random));
+    }
+
     /** Adds new noise, so that no two changes write the same value. */
-    private Change lockChange(Change.Kind kind, int firstKey, int keyCount, RandomGenerator random) {
-        lockedKeys.add(Range.closedOpen(firstKey, firstKey + keyCount));
-        endKey = Math.max(endKey, firstKey + keyCount);
-        return new Change(
-                ++lastChangeId,
-                kind,
-                firstKey,
-                ImmutableDoubleArray.copyOf(Arrays.stream(series, firstKey, firstKey + keyCount)
-                        .map(value -> kind == Change.Kind.DELETE ? Double.NaN : random.nextGaussian(value, 0.3))));
+    private Change lockChange(Change.Kind kind, List<Range<Integer>> ranges, RandomGenerator random) {
+        List<Change.Run> runs = new ArrayList<>();
+        for (Range<Integer> keys : ranges) {
+            lockedKeys.add(keys);
+            if (kind == Change.Kind.APPEND) {
+                missingKeys.add(keys);
+                endKey = keys.upperEndpoint();
+            }
+            runs.add(new Change.Run(
+                    keys.lowerEndpoint(),
+                    ImmutableDoubleArray.copyOf(Arrays.stream(series, keys.lowerEndpoint(), keys.upperEndpoint())
+                            .map(value -> kind == Change.Kind.DELETE ? Double.NaN : random.nextGaussian(value, 0.3)))));
+        }
+        return new Change(++lastChangeId, kind, runs);
     }
 
     /** An integrated ARMA process with a seasonal term. */

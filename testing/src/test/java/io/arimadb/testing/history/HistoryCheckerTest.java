@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,13 +44,10 @@ class HistoryCheckerTest {
     private boolean sharesEstimator = true;
     private final Change load =
             new WorkloadTable(TABLE, 4000, new SplittableRandom(1)).createInitialChange(new SplittableRandom(2));
-    private final Change correction = new Change(
-            2,
-            Change.Kind.CORRECTION,
-            500,
-            ImmutableDoubleArray.of(load.values().get(500) + 0.1));
-    private final Change append = new Change(
-            3, Change.Kind.APPEND, 4000, ImmutableDoubleArray.of(load.values().get(3999)));
+    private final Change correction =
+            new Change(2, Change.Kind.CORRECTION, 500, ImmutableDoubleArray.of(getLoadedValue(500) + 0.1));
+    private final Change append =
+            new Change(3, Change.Kind.APPEND, 4000, ImmutableDoubleArray.of(getLoadedValue(3999)));
     private final List<Event> events =
             new ArrayList<>(List.of(new Event.Write(TABLE, new Interval(0, 1), load, Outcome.ACKNOWLEDGED)));
 
@@ -208,12 +206,34 @@ class HistoryCheckerTest {
         addScan(
                 FIRST_READ,
                 load,
-                new Change(
-                        correction.id(),
-                        Change.Kind.DELETE,
-                        correction.firstKey(),
-                        ImmutableDoubleArray.of(Double.NaN)));
+                new Change(correction.id(), Change.Kind.DELETE, 500, ImmutableDoubleArray.of(Double.NaN)));
         assertThat(findViolations()).containsExactly(Kind.WRONG_ROWS);
+    }
+
+    @Test
+    void detectsSettlementThatLacksOneOfItsDays() {
+        List<Change.Run> days = IntStream.of(120, 1800, 3600)
+                .mapToObj(key -> new Change.Run(key, ImmutableDoubleArray.of(getLoadedValue(key) + 0.1)))
+                .toList();
+        Change settlement = new Change(2, Change.Kind.CORRECTION, days);
+        Change partial = new Change(2, Change.Kind.CORRECTION, days.subList(0, 2));
+        addWrite(BEFORE_SUBMISSION, settlement, Outcome.ACKNOWLEDGED);
+        addScan(FIRST_READ, load, settlement);
+        assertThat(findViolations()).isEmpty();
+        addSearch(fitChanges(load, partial));
+        addScan(SECOND_READ, load, partial);
+        assertThat(findViolations()).containsExactlyInAnyOrder(Kind.WRONG_MODEL, Kind.WRONG_ROWS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detectsLateRowThatAnOlderTombstoneHides(boolean isHidden) {
+        Change deletion = new Change(2, Change.Kind.DELETE, 500, ImmutableDoubleArray.of(Double.NaN, Double.NaN));
+        Change lateRow = new Change(3, Change.Kind.LATE_ROWS, 501, ImmutableDoubleArray.of(getLoadedValue(501)));
+        addWrite(new Interval(2, 3), deletion, Outcome.ACKNOWLEDGED);
+        addWrite(BEFORE_SUBMISSION, lateRow, Outcome.ACKNOWLEDGED);
+        addSearch(isHidden ? fitChanges(load, deletion) : fitChanges(load, deletion, lateRow));
+        assertThat(findViolations()).isEqualTo(isHidden ? List.of(Kind.WRONG_MODEL) : List.of());
     }
 
     @Test
@@ -268,6 +288,10 @@ class HistoryCheckerTest {
         return HistoryChecker.checkHistory(new History(events), reference).violations().stream()
                 .map(Violation::kind)
                 .toList();
+    }
+
+    private double getLoadedValue(int key) {
+        return load.runs().getFirst().values().get(key);
     }
 
     private void addWrite(Interval interval, Change change, Outcome outcome) {
