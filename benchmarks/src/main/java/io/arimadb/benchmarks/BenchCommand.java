@@ -1,6 +1,7 @@
 package io.arimadb.benchmarks;
 
 import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
+import io.arimadb.benchmarks.analysts.CorrectionsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
 import io.arimadb.benchmarks.kernel.KernelCommand;
 import io.arimadb.benchmarks.load.CopyBenchmark;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             SurveyCommand.class,
             RankCommand.class,
             AnalystsBenchmark.class,
+            CorrectionsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
             OverloadBenchmark.class,

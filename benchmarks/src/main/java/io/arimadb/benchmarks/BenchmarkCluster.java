@@ -40,9 +40,11 @@ public final class BenchmarkCluster {
                 : localCluster.get().connect();
     }
 
-    public int getChunkRows() throws SQLException {
+    public int getChunkRows() {
         try (Client client = new Client(connect())) {
             return client.getChunkRows();
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot read chunk_rows from arimadb_cluster", e);
         }
     }
 

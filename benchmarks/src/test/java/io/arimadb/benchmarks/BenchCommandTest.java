@@ -30,6 +30,26 @@ class BenchCommandTest {
     }
 
     @Test
+    void analystsGetCheckedAnswersDuringSettlement() throws IOException {
+        assertThat(
+                        runBenchmark(
+                                "analysts --connect --scenario SETTLEMENT --scale 1e-5 --runs 1 --searches 4 --window 3"
+                                        + " --missing-share 0.05 --settled-days 50 --settlement-interval 1 --late-days 3 --late-interval 1 --append-interval 1"))
+                .contains(
+                        "\nsettlement",
+                        "\nlate days",
+                        "sequential fit x 48",
+                        "\n0 failed requests, 0 failed checks",
+                        "bench_settled_1: 12 models have the bits of a fresh load");
+    }
+
+    @Test
+    void correctionsEndWithTheBitsOfAFreshLoad() throws IOException {
+        assertThat(runBenchmark("corrections --connect --rows 1e5 --transactions 3 --days 100"))
+                .contains("search after a transaction", "12 models have the bits of a fresh load");
+    }
+
+    @Test
     void faultsReportTheAddedTime() throws IOException {
         assertThat(runBenchmark("faults --rows 2e4 --workers 3 --runs 1 --faults SLOW_WORKER"))
                 .contains("added by SLOW_WORKER");

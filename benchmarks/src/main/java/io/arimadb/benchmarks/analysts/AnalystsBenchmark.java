@@ -14,8 +14,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +37,9 @@ public final class AnalystsBenchmark implements Callable<Integer> {
     @Mixin
     private Traffic traffic = new Traffic();
 
+    @Mixin
+    private SettlementTraffic settlementTraffic = new SettlementTraffic();
+
     @Option(names = "--scale", description = "Multiplies the row counts, 8e9 in all. Labels keep the unscaled sizes.")
     private double scale = 1;
 
@@ -51,18 +56,22 @@ public final class AnalystsBenchmark implements Callable<Integer> {
             description = "The earliest start of each run, so that a fault can be scheduled from outside.")
     private long[] startEpochSeconds = {};
 
+    private final List<SettledSeries> settledSeries = new CopyOnWriteArrayList<>();
     private int failureCount;
 
     /** Returns 1 if a request failed or an answer is wrong. */
     @Override
     public Integer call() throws SQLException {
         List<TrackedSeries> series = Tasks.mapConcurrently(
-                ContiguousSet.closedOpen(0, SeriesDefinition.COUNT).asList(), SETUP_CONCURRENCY, this::prepareSeries);
+                ContiguousSet.closedOpen(0, isSettlement() ? SettlementTraffic.SERIES_COUNT : SeriesDefinition.COUNT)
+                        .asList(),
+                SETUP_CONCURRENCY,
+                this::prepareSeries);
         List<Analyst> analysts = Tasks.mapConcurrently(
                 ContiguousSet.closedOpen(0, Analyst.COUNT).asList(),
                 SETUP_CONCURRENCY,
                 index -> Analyst.createUser(cluster.getEndpoint(), index));
-        AnswerChecker checker = new AnswerChecker(cluster.getChunkRows());
+        AnswerChecker checker = new AnswerChecker(cluster::getChunkRows);
         SearchReport report = new SearchReport(traffic);
         for (int runIndex = 0; runIndex < runCount; runIndex++) {
             List<CompletedSearch> searches = executeRun(runIndex, analysts, series);
@@ -70,21 +79,34 @@ public final class AnalystsBenchmark implements Callable<Integer> {
             checker.checkSearches(searches);
         }
         printTotals(report, checker);
+        boolean matchesFreshLoad = true;
+        for (SettledSeries settled : settledSeries) {
+            matchesFreshLoad &= FreshLoad.compareModels(cluster, settled.getSeries(), SearchClient.TWELVE_ORDERS);
+        }
         try (Client administrator = new Client(cluster.connect())) {
             for (Analyst analyst : analysts) {
                 analyst.dropUser(administrator);
             }
         }
-        return failureCount == 0 && checker.getViolations().isEmpty() ? 0 : 1;
+        return matchesFreshLoad && failureCount == 0 && checker.getViolations().isEmpty() ? 0 : 1;
     }
 
     /** Lays the series out with an order that no analyst searches. */
     private TrackedSeries prepareSeries(int index) throws SQLException {
-        SeriesDefinition definition = new SeriesDefinition(index, scale);
+        SeriesDefinition definition =
+                new SeriesDefinition(isSettlement() ? "bench_settled_" : "bench_series_", index, scale);
         try (Connection connection = cluster.connect()) {
             Stopwatch stopwatch = Stopwatch.createStarted();
             SearchClient client = definition.createClient(connection);
-            TrackedSeries series = TrackedSeries.prepareTable(definition, client);
+            TrackedSeries series;
+            if (isSettlement()) {
+                SettledSeries settled =
+                        SettledSeries.createTable(definition, client, settlementTraffic.missingShare, seed);
+                settledSeries.add(settled);
+                series = settled.getSeries();
+            } else {
+                series = TrackedSeries.prepareTable(definition, client);
+            }
             client.runSearch("(9,1,0)");
             System.err.printf("prepared %s, %,d rows, in %s%n", client.table(), series.getRowCount(0), stopwatch);
             return series;
@@ -96,7 +118,12 @@ public final class AnalystsBenchmark implements Callable<Integer> {
         try (ConnectionPool writerConnections = new ConnectionPool(cluster.getEndpoint(), SETUP_CONCURRENCY)) {
             OpenLoopRun run = new OpenLoopRun(writerConnections, writeWaits);
             traffic.scheduleRequests(run, analysts, series, new SplittableRandom(seed + runIndex));
-            if (traffic.scenario != Scenario.BURST) {
+            for (SettledSeries settled : settledSeries) {
+                long seriesSeed = Objects.hash(
+                        seed + runIndex, settled.getSeries().getDefinition().index());
+                settlementTraffic.scheduleWrites(run, settled, traffic.windowSeconds, new SplittableRandom(seriesSeed));
+            }
+            if (traffic.scenario == Scenario.COLD_SORT || traffic.scenario == Scenario.COLD_SERIES) {
                 invalidateLayout(series.getFirst());
             }
             if (runIndex < startEpochSeconds.length) {
@@ -109,6 +136,10 @@ public final class AnalystsBenchmark implements Callable<Integer> {
             failureCount += run.getFailures().size();
             return run.getSearches();
         }
+    }
+
+    private boolean isSettlement() {
+        return traffic.scenario == Scenario.SETTLEMENT;
     }
 
     private void invalidateLayout(TrackedSeries series) throws SQLException {

@@ -11,16 +11,18 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.series.ChunkBoundaries;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongUnaryOperator;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,16 +34,17 @@ final class AnswerChecker {
 
     private record SequentialFit(TrackedSeries series, int writeCount, String order) {
         ModelRow computeModel(int chunkRows) {
-            try (Arena arena = Arena.ofConfined()) {
-                MemorySegment values = arena.allocateFrom(ValueLayout.JAVA_DOUBLE, series.reproduceValues(writeCount));
-                long rowCount = values.byteSize() / Double.BYTES;
-                LongUnaryOperator keys =
-                        row -> row * series.getDefinition().createSpec().getKeyStep();
-                int[] chunkRowCounts =
-                        ChunkBoundaries.of(keys, rowCount, chunkRows).countRows(keys, rowCount);
-                return ModelRow.fromModel(Estimator.fitSequential(
-                        values, chunkRowCounts, OrderList.parse(order).getFirst(), FitOptions.DEFAULT));
-            }
+            Readings readings = series.reproduceReadings(writeCount);
+            Readings.Series selected = readings.toSeries(
+                    new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.BRIDGE), Long::toString);
+            int[] chunkRowCounts = ChunkBoundaries.of(row -> readings.keys()[(int) row], readings.count(), chunkRows)
+                    .countRows(row -> selected.keys()[(int) row], selected.keys().length);
+            return ModelRow.fromModel(selected.plan()
+                    .adjustRowCount(Estimator.fitSequential(
+                            MemorySegment.ofArray(selected.values()),
+                            chunkRowCounts,
+                            OrderList.parse(order).getFirst(),
+                            FitOptions.DEFAULT)));
         }
     }
 
@@ -50,8 +53,10 @@ final class AnswerChecker {
     private final Multiset<String> checkCounts = ConcurrentHashMultiset.create();
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
 
-    AnswerChecker(int chunkRows) {
-        sequentialModels = CacheBuilder.newBuilder().build(CacheLoader.from(fit -> fit.computeModel(chunkRows)));
+    /** {@code chunkRows} is called only if a series is short enough for a sequential fit. */
+    AnswerChecker(IntSupplier chunkRows) {
+        sequentialModels =
+                CacheBuilder.newBuilder().build(CacheLoader.from(fit -> fit.computeModel(chunkRows.getAsInt())));
     }
 
     void checkSearches(List<CompletedSearch> searches) {

@@ -26,6 +26,9 @@ final class SearchReport {
         waits.printSummary();
         printThroughput(searches);
         printRedistribution(selectLargestSeries(searches));
+        if (traffic.scenario == Scenario.SETTLEMENT) {
+            printTimeline(searches);
+        }
         searches.stream()
                 .sorted(Comparator.comparingDouble(CompletedSearch::getWaitSeconds)
                         .reversed())
@@ -55,6 +58,11 @@ final class SearchReport {
                     && search.scheduledSeconds() < sortEndSeconds) {
                 waits.addTiming("  during the cold search", search.getWaitSeconds());
             }
+            double relativeTime = search.scheduledSeconds() / traffic.windowSeconds;
+            if (traffic.scenario == Scenario.SETTLEMENT && (relativeTime < 0.1 || relativeTime >= 0.9)) {
+                waits.addTiming(
+                        relativeTime < 0.1 ? "  in the first tenth" : "  in the last tenth", search.getWaitSeconds());
+            }
         }
     }
 
@@ -68,6 +76,17 @@ final class SearchReport {
         }
         System.out.printf("scheduled per %.1f s: %s%n", intervalSeconds, Arrays.toString(scheduledCounts));
         System.out.printf("finished per %.1f s:  %s%n", intervalSeconds, Arrays.toString(finishedCounts));
+    }
+
+    private static void printTimeline(List<CompletedSearch> searches) {
+        searches.stream()
+                .sorted(Comparator.comparingDouble(CompletedSearch::scheduledSeconds))
+                .forEach(search -> System.out.printf(
+                        "at %6.1f s on %s: %8.3f s, %,15d bytes moved%n",
+                        search.scheduledSeconds(),
+                        search.series().getDefinition().getTableName(),
+                        search.getWaitSeconds(),
+                        search.result().bytesRedistributed()));
     }
 
     private static void printRedistribution(List<CompletedSearch> searches) {

@@ -10,8 +10,9 @@ import java.sql.Connection;
  *
  * @param scale multiplies the row count; size classes always refer to the unscaled count
  */
-record SeriesDefinition(int index, double scale) {
+record SeriesDefinition(String tablePrefix, int index, double scale) {
     static final int COUNT = 40;
+    static final double MAX_ROW_COUNT = 3e9;
 
     private static final int FIRST_GEOMETRIC_INDEX = 8;
     private static final long MIN_ROW_COUNT = 20_000;
@@ -21,7 +22,7 @@ record SeriesDefinition(int index, double scale) {
     }
 
     String getTableName() {
-        return "bench_series_" + index;
+        return tablePrefix + index;
     }
 
     SeriesSpec createSpec() {
@@ -47,7 +48,7 @@ record SeriesDefinition(int index, double scale) {
 
     private double getUnscaledRowCount() {
         if (index < FIRST_GEOMETRIC_INDEX) {
-            return index < 2 ? 3e9 : 3e8;
+            return index < 2 ? MAX_ROW_COUNT : 3e8;
         }
         return 3e7 * Math.pow(5e4 / 3e7, (index - FIRST_GEOMETRIC_INDEX) / (COUNT - 1.0 - FIRST_GEOMETRIC_INDEX));
     }

@@ -1,23 +1,28 @@
 package io.arimadb.benchmarks.analysts;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Doubles;
 import io.arimadb.benchmarks.search.SearchClient;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.readings.Readings;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A table and the record of its writes. Writes are serialized, so every snapshot is a prefix of them. Thread-safe. */
 final class TrackedSeries {
-    private static final int ROWS_PER_WRITE = 48;
+
     private static final double CORRECTION = 0.25;
     private static final long MAX_REPRODUCIBLE_ROW_COUNT = 1_000_000;
 
     /** A table is reused until earlier invocations have made it this much longer. */
     private static final double MAX_GROWTH_FACTOR = 1.01;
 
-    private record Write(long firstRow, List<Double> values, long resultingRowCount) {}
+    private record Write(List<Day> days, long resultingRowCount) {}
 
     private final List<Write> startedWrites = new CopyOnWriteArrayList<>();
     private final SeriesDefinition definition;
@@ -63,43 +68,85 @@ final class TrackedSeries {
         commitPendingWrite(client);
         long rowCount = getRowCount(acknowledgedWriteCount);
         List<Double> values =
-                client.readValues(rowCount - ROWS_PER_WRITE, ROWS_PER_WRITE).reversed();
-        startedWrites.add(new Write(rowCount, values, rowCount + ROWS_PER_WRITE));
-        commitPendingWrite(client);
+                client.readValues(rowCount - Day.ROW_COUNT, Day.ROW_COUNT).reversed();
+        commitWrite(client, List.of(new Day(rowCount, Doubles.toArray(values))), Day.ROW_COUNT, true);
     }
 
     /** Changes the day that starts at {@code relativePosition}, from 0 to 1, of the series. */
     synchronized void correctRows(SearchClient client, double relativePosition) throws SQLException {
         commitPendingWrite(client);
-        long firstRow = (long) (relativePosition * (initialRowCount - ROWS_PER_WRITE));
-        List<Double> values = client.readValues(firstRow, ROWS_PER_WRITE).stream()
+        long firstRow = (long) (relativePosition * (initialRowCount - Day.ROW_COUNT));
+        List<Double> values = client.readValues(firstRow, Day.ROW_COUNT).stream()
                 .map(value -> value + CORRECTION)
                 .toList();
-        startedWrites.add(new Write(firstRow, values, getRowCount(acknowledgedWriteCount)));
-        commitPendingWrite(client);
+        commitWrite(client, List.of(new Day(firstRow, Doubles.toArray(values))), 0, true);
+    }
+
+    /**
+     * Commits {@code days} in one transaction. No write may be pending.
+     *
+     * @param deletes false if the table has no rows on those days
+     */
+    synchronized void commitWrite(SearchClient client, List<Day> days, long addedRowCount, boolean deletes)
+            throws SQLException {
+        checkState(acknowledgedWriteCount == startedWrites.size(), "write %s is pending", startedWrites.size());
+        startedWrites.add(new Write(days, getRowCount(acknowledgedWriteCount) + addedRowCount));
+        sendLastWrite(client, deletes);
     }
 
     boolean isReproducible() {
         return initialRowCount < MAX_REPRODUCIBLE_ROW_COUNT;
     }
 
-    /** Returns the series after its first {@code writeCount} writes, without reading the table. */
-    double[] reproduceValues(int writeCount) {
-        double[] values = new double[Math.toIntExact(getRowCount(writeCount))];
-        new SeriesGenerator(definition.createSpec()).generateValues(values, (int) initialRowCount);
-        for (int i = 0; i < writeCount; i++) {
-            Write write = startedWrites.get(i);
-            System.arraycopy(Doubles.toArray(write.values()), 0, values, (int) write.firstRow(), ROWS_PER_WRITE);
-        }
+    /** Returns the rows after the first {@code writeCount} writes, without reading the table. */
+    Readings reproduceReadings(int writeCount) {
+        double[] values = reproduceValues(writeCount, 0, Math.toIntExact(findEndRow(writeCount)));
+        long keyStep = definition.createSpec().getKeyStep();
+        int[] rows = IntStream.range(0, values.length)
+                .filter(row -> !Double.isNaN(values[row]))
+                .toArray();
+        return new Readings(
+                IntStream.of(rows).mapToLong(row -> row * keyStep).toArray(),
+                IntStream.of(rows).mapToDouble(row -> values[row]).toArray(),
+                rows.length);
+    }
+
+    /** Gives a missing row the value NaN. Only feeders can start at a {@code firstRow} other than 0. */
+    double[] reproduceValues(int writeCount, long firstRow, int count) {
+        double[] values = new double[count];
+        SeriesGenerator generator = new SeriesGenerator(definition.createSpec());
+        generator.generateNoise(firstRow, values, 0, count);
+        generator.filterNoise(values, count);
+        streamDays(writeCount).forEachOrdered(day -> day.copyInto(values, firstRow));
         return values;
     }
 
-    /** A write replaces its key range, so one whose outcome is unknown can be repeated. */
-    private void commitPendingWrite(SearchClient client) throws SQLException {
+    /** Returns the index after the last row. */
+    long findEndRow(int writeCount) {
+        return streamDays(writeCount)
+                .mapToLong(day -> day.firstRow() + Day.ROW_COUNT)
+                .reduce(initialRowCount, Math::max);
+    }
+
+    /** Repeats a write whose outcome is unknown, as one that replaces its days. */
+    synchronized void commitPendingWrite(SearchClient client) throws SQLException {
         if (acknowledgedWriteCount < startedWrites.size()) {
-            Write write = startedWrites.getLast();
-            client.replaceValues(write.firstRow(), ROWS_PER_WRITE, write.values());
-            acknowledgedWriteCount = startedWrites.size();
+            sendLastWrite(client, true);
         }
+    }
+
+    private Stream<Day> streamDays(int writeCount) {
+        return startedWrites.stream().limit(writeCount).flatMap(write -> write.days().stream());
+    }
+
+    private void sendLastWrite(SearchClient client, boolean deletes) throws SQLException {
+        List<Day> days = startedWrites.getLast().days();
+        Day first = days.getFirst();
+        if (days.size() == 1 && !Double.isNaN(first.values()[0])) {
+            client.replaceValues(first.firstRow(), deletes ? Day.ROW_COUNT : 0, Doubles.asList(first.values()));
+        } else {
+            new BulkWriter(client).commitDays(days, deletes);
+        }
+        acknowledgedWriteCount = startedWrites.size();
     }
 }

@@ -13,7 +13,9 @@ final class Traffic {
         /** One search on the largest series, which is cold, then searches on short series. */
         COLD_SORT,
         /** All searches start at once on the largest series, which is cold. */
-        COLD_SERIES
+        COLD_SERIES,
+        /** Searches on the two largest series, during the writes of {@link SettlementTraffic}. */
+        SETTLEMENT
     }
 
     private static final double APPEND_SHARE = 0.75;
@@ -21,7 +23,8 @@ final class Traffic {
     @Option(
             names = "--scenario",
             description = "BURST: laid-out series. COLD_SORT: short series during a sort of the largest."
-                    + " COLD_SERIES: all searches at once on the largest, cold.")
+                    + " COLD_SERIES: all searches at once on the largest, cold."
+                    + " SETTLEMENT: the two largest series, with scattered corrections and late days.")
     Scenario scenario = Scenario.BURST;
 
     @Option(names = "--searches", description = "Searches in each run.")
@@ -45,6 +48,7 @@ final class Traffic {
                         .filter(candidate -> candidate.getDefinition().isShort())
                         .toList();
             case COLD_SERIES -> series.subList(0, 1);
+            case SETTLEMENT -> series;
         };
         if (scenario == Scenario.COLD_SORT) {
             run.scheduleSearch(0, analysts.getFirst(), series.getFirst(), RandomOrders.drawList(random));
@@ -56,7 +60,7 @@ final class Traffic {
                     : drawSeries(searchedSeries, random);
             run.scheduleSearch(seconds, analysts.get(i % analysts.size()), searched, RandomOrders.drawList(random));
         }
-        for (int i = 0; i < writesPerSecond * windowSeconds; i++) {
+        for (int i = 0; scenario != Scenario.SETTLEMENT && i < writesPerSecond * windowSeconds; i++) {
             scheduleWrite(run, drawSeries(series, random), random);
         }
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -244,6 +246,24 @@ class FitServiceTest {
                                 firstReleaseFit.toBuilder().setRowCount(1003).build())
                         .error())
                 .contains("on 1003 rows");
+    }
+
+    @Test
+    void searchOfAnEarlierReleaseFinishesWithoutItsRemovedArguments() {
+        SearchRequest request = createRequestWithOptions(500);
+        UnknownFieldSet chunkRowsAndLagging = UnknownFieldSet.newBuilder()
+                .mergeVarintField(8, 100)
+                .mergeLengthDelimitedField(14, ByteString.copyFromUtf8("PLAIN"))
+                .build();
+        long searchId = catalog.execute(CatalogCommands.submitSearch(
+                SearchDefinitions.createDefinition(request, catalog.read().getTable("load")).toBuilder()
+                        .setUnknownFields(chunkRowsAndLagging)
+                        .build()));
+
+        assertThat(waitForSearch(searchId))
+                .extracting(FitRow::status)
+                .containsExactly(FitStatus.COMPLETE, FitStatus.COMPLETE);
+        assertThat(fits.submitSearch(request)).isEqualTo(searchId);
     }
 
     @Test

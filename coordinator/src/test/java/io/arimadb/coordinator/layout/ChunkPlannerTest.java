@@ -1,16 +1,20 @@
 package io.arimadb.coordinator.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -34,6 +38,27 @@ class ChunkPlannerTest {
                 .toList());
         assertThat(createPlanner(newKeys, chunkRows).updatePlan(plan, changed))
                 .isEqualTo(halve(KeyRange.ALL, newKeys, chunkRows));
+    }
+
+    @Example
+    void tenBillionRowsFitTheDefaultChunkSizeButNotASmallOne() {
+        long rowCount = 10_000_000_000L;
+        KeyRange keys = new KeyRange(0, rowCount - 1);
+        IntFunction<List<CountedInterval>> planner = chunkRows -> new ChunkPlanner(
+                        chunkRows,
+                        keys,
+                        rowCount,
+                        grids -> ChunkMessages.listIntervals(grids).stream()
+                                .mapToLong(range -> range.intersect(keys)
+                                        .map(part -> part.lastKey() - part.firstKey() + 1)
+                                        .orElse(0L))
+                                .toArray())
+                .updatePlan(ChunkPlanner.EMPTY_PLAN, KeyRangeSet.ALL);
+
+        assertThat(planner.apply(ChunkBoundaries.DEFAULT_CHUNK_ROWS))
+                .filteredOn(interval -> interval.rowCount() > 0)
+                .hasSize(9537);
+        assertThatThrownBy(() -> planner.apply(65_536)).hasMessageContaining("--chunk-rows 76294 or more");
     }
 
     private static long[] generateKeys(Random random) {

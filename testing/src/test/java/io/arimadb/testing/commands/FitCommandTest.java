@@ -55,6 +55,12 @@ class FitCommandTest {
     }
 
     @Test
+    void removedOptionGivesTheUpgradeStep() throws IOException {
+        assertThat(runCommand(FIT + "--orders (1,0,0) --chunk-rows 200").stderr())
+                .contains("removed", "--chunk-rows when the cluster is created");
+    }
+
+    @Test
     void sequentialFitMatchesDistributedFit() throws IOException {
         String command = FIT
                 + "--orders (1,0..1,0..1) --on-duplicate mean --on-gap interpolate --time-from 2024-01-02 --time-to 2024-03-01T12:00+02 --include-mean --json";

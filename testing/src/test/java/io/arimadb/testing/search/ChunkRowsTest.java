@@ -1,0 +1,82 @@
+package io.arimadb.testing.search;
+
+import static io.arimadb.testing.catalog.Queries.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.cli.cluster.Role;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.TestLaunchSettings;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The cluster's chunk size, and the switches that make the chunks exchange their states. */
+class ChunkRowsTest {
+    private final List<String> coordinatorOptions = new ArrayList<>();
+    private final List<String> javaOptions = new ArrayList<>();
+    private final TestLaunchSettings settings = new TestLaunchSettings() {
+        @Override
+        public List<String> getCommandOptions(NodeSpec node) {
+            return node.role() == Role.COORDINATOR ? coordinatorOptions : List.of();
+        }
+
+        @Override
+        public List<String> getJavaOptions(NodeSpec node) {
+            return javaOptions;
+        }
+    };
+
+    @Test
+    void coordinatorExitsWithAConflictingValueAndKeepsTheStoredOneWithoutAny() throws SQLException {
+        coordinatorOptions.add("--chunk-rows=500");
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 1, null), settings)) {
+            ProcessNode coordinator = cluster.getCoordinators().getFirst();
+            coordinator.stop();
+            coordinatorOptions.set(0, "--chunk-rows=501");
+            coordinator.restart();
+
+            await().atMost(Duration.ofMinutes(5)).until(() -> !coordinator.isRunning());
+            assertThat(coordinator.getLogFile()).content().contains("--chunk-rows is 501, but was fixed at 500");
+
+            coordinatorOptions.clear();
+            cluster.startStoppedNodes();
+            assertThat(runSql(cluster, 0, "SELECT chunk_rows, replication_factor FROM arimadb_cluster"))
+                    .containsExactly("500", "1");
+        }
+    }
+
+    @Test
+    void plainLaggingTakesMorePassesToTheSameModel() throws SQLException, IOException {
+        Readings readings = SearchSession.generateReadings(2000);
+        FitOptions options = FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO);
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 1, null, 32), settings)) {
+            try (var session = new SearchSession(cluster.connect(), "readings")) {
+                session.loadShuffled(readings, 1);
+                session.runSearch("(0,1,1)", "initial_values => 'zero'");
+            }
+            javaOptions.addAll(List.of("-Darimadb.plainLagging=true", "-Darimadb.unseededStates=true"));
+            cluster.getCoordinators().getFirst().restart();
+            cluster.startStoppedNodes();
+            try (var session = new SearchSession(cluster.connect(), "readings")) {
+                session.runSearch("(0,1,1)", "initial_values => 'zero'")
+                        .getFirst()
+                        .assertMatchesSequentialFit(readings.values(), 32, options);
+            }
+
+            assertThat(runSql(cluster, 0, "SELECT pass_count FROM arima_fits ORDER BY fit_id"))
+                    .map(Integer::valueOf)
+                    .hasSize(2)
+                    .isSorted()
+                    .doesNotHaveDuplicates();
+        }
+    }
+}
