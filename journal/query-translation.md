@@ -113,7 +113,8 @@ Java keeps the first division of a match that it finds, and PostgreSQL gives eac
 text. Refusing every pattern that might be ambiguous would have refused most that have an alternative. `RegexNode` divides
 the match instead, with Java's matcher on regions. Patterns of greedy single-character quantifiers skip that, since their
 first division is also the longest in every part. Of 2,000 random patterns, on 8 texts each, version 0.2.0 refused 1,190
-and differed from PostgreSQL 15 on 53. Now none is refused and none differs.
+and differed from PostgreSQL 15 on 53. `RegexNode` agreed on all of them. Of 2,000 more, 2 differed because Java stops
+repeating after an empty repetition, so that `(^|a){2}` cannot match `a`. Such a group is refused.
 
 ## Settings
 

@@ -98,6 +98,13 @@ class DifferentialQueryTest {
         }
     }
 
+    @Test
+    void refusesOnlyTheRepetitionsThatJavaCannotMatch() {
+        assertThat(servers.compareQuery("SELECT 'a' ~ '^(^|a){2}$'").actual().sqlState())
+                .isEqualTo("0A000");
+        matchesPostgres("SELECT regexp_match('1.22.3.4', '^([0-9]+([.]|$)){4}'), 'a' ~ '^(|a){2}$'");
+    }
+
     private static String generatePattern(Random random, int depth) {
         List<String> quantifiers = List.of("", "", "", "", "*", "+", "?", "*?", "+?", "??", "{2}", "{0,2}", "{1,2}?");
         StringBuilder pattern = new StringBuilder();

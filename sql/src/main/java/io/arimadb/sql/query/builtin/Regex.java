@@ -153,6 +153,9 @@ record Regex(Pattern pattern, Supplier<@Nullable RegexNode> tree) {
                             | (hasInlineFlag || flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0));
             int lastReference = findLastBackReference(source);
             checkSupported(lastReference <= pattern.matcher("").groupCount(), "a back reference to a missing group");
+            if (lastReference == 0 && structure.contains("){")) {
+                var _ = RegexParser.parsePattern(pattern); // Refuses the repetitions that Java would fail to match.
+            }
             return new Regex(pattern, Suppliers.memoize(() -> parseIfAmbiguous(structure, pattern, lastReference > 0)));
         } catch (PatternSyntaxException e) {
             checkSupported(!e.getDescription().startsWith("Look-behind"), "a lookbehind of unbounded length");

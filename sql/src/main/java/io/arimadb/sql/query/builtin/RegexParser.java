@@ -20,6 +20,7 @@ final class RegexParser {
             Pattern.compile("\\[(?:\\\\.|[^]])*+]|\\\\(?:x..|u....|c.|.)|[^(|)]", Pattern.DOTALL);
     private static final Pattern QUANTIFIER =
             Pattern.compile("(?:(?<symbol>[*+?])|\\{(?<min>\\d++)(?<comma>,(?<max>\\d++)?)?})(?<lazy>\\?)?");
+    private static final Pattern ANCHOR = Pattern.compile("\\^|\\\\[AbBz]");
     private static final Pattern BAR = Pattern.compile("\\|");
 
     private final String source;
@@ -27,6 +28,11 @@ final class RegexParser {
     private int position;
     private int partCount;
     private int groupCount;
+
+    /** The pattern that has been read, with each anchor and lookaround replaced by an empty group. */
+    private final StringBuilder unconstrained = new StringBuilder();
+
+    private int constraintCount;
 
     private RegexParser(String source, int flags) {
         this.source = source;
@@ -50,7 +56,12 @@ final class RegexParser {
         SqlLimits.checkLimit("the number of groups and branches of a regular expression", ++partCount, MAX_PART_COUNT);
         RegexNode prefix = createLeaf("");
         while (position < source.length() && source.charAt(position) != '|' && source.charAt(position) != ')') {
-            RegexNode atom = readQuantifier(readAtom());
+            int atomStart = unconstrained.length();
+            int previousConstraintCount = constraintCount;
+            RegexNode operand = readAtom();
+            boolean isConditionallyEmpty = constraintCount > previousConstraintCount
+                    && Pattern.matches(unconstrained.substring(atomStart), "");
+            RegexNode atom = readQuantifier(operand, isConditionallyEmpty);
             if (!prefix.canMerge(atom)) {
                 return prefix.appendNode(atom.appendNode(readBranch()));
             }
@@ -61,6 +72,10 @@ final class RegexParser {
 
     private RegexNode readAtom() {
         int start = position;
+        int unconstrainedStart = unconstrained.length();
+        if (acceptToken(ANCHOR) != null) {
+            return createConstraint(start, unconstrainedStart);
+        }
         if (acceptToken(ATOM) != null) {
             return createLeaf(source.substring(start, position));
         }
@@ -68,18 +83,18 @@ final class RegexParser {
         int number = opening.equals("(") ? ++groupCount : 0;
         int outerGroupCount = groupCount;
         RegexNode content = readAlternatives();
-        position++;
+        unconstrained.append(source.charAt(position++));
         return switch (opening) {
             case "(" -> content.captureGroup(number);
             case "(?:" -> content;
             default -> {
                 Regex.checkSupported(groupCount == outerGroupCount, "a group inside a lookahead or lookbehind");
-                yield createLeaf(source.substring(start, position));
+                yield createConstraint(start, unconstrainedStart);
             }
         };
     }
 
-    private RegexNode readQuantifier(RegexNode atom) {
+    private RegexNode readQuantifier(RegexNode atom, boolean isConditionallyEmpty) {
         Matcher quantifier = acceptToken(QUANTIFIER);
         if (quantifier == null) {
             return atom;
@@ -90,10 +105,21 @@ final class RegexParser {
             return atom.repeatNode(symbol.equals("+") ? 1 : 0, symbol.equals("?") ? 1 : Integer.MAX_VALUE, greed);
         }
         int minCount = Integer.parseInt(quantifier.group("min"));
+        // Java stops repeating after an empty repetition, although a constraint may allow only the first to be empty.
+        Regex.checkSupported(
+                minCount < 2 || !isConditionallyEmpty,
+                "a repetition count on a group that has an anchor or lookaround and can be empty");
         String maxCount = quantifier.group("max");
         return quantifier.group("comma") == null
                 ? atom.repeatNode(minCount, minCount, Greed.NONE)
                 : atom.repeatNode(minCount, maxCount == null ? Integer.MAX_VALUE : Integer.parseInt(maxCount), greed);
+    }
+
+    /** Returns the anchor or lookaround that has just been read from {@code start}. */
+    private RegexNode createConstraint(int start, int unconstrainedStart) {
+        constraintCount++;
+        unconstrained.replace(unconstrainedStart, unconstrained.length(), "(?:)");
+        return createLeaf(source.substring(start, position));
     }
 
     private RegexNode createLeaf(String text) {
@@ -106,6 +132,7 @@ final class RegexParser {
             return null;
         }
         position = matcher.end();
+        unconstrained.append(matcher.group());
         return matcher;
     }
 }
