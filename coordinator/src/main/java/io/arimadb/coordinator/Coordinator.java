@@ -4,6 +4,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
+import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.coordinator.fit.CatalogFitService;
 import io.arimadb.coordinator.fit.CrashHistory;
@@ -21,6 +22,7 @@ import io.arimadb.coordinator.table.TableService;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.chunk.ChunkClient;
 import io.grpc.BindableService;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,11 +58,12 @@ public final class Coordinator implements AutoCloseable {
             closeActions.push(tables::close);
             maintenance = new Maintenance(catalog, membership, workerDirectory, placement, catalog::getCoordinators);
             catalog.addLeaderService(maintenance);
+            ChunkCluster chunkCluster = new ChunkCluster(catalog, membership, new ChunkClient(workerDirectory));
             fits = new CatalogFitService(
                     catalog,
                     workerDirectory.getScheduler(),
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
-                    epoch -> new SeriesProvider(getCatalog(), getMembership(), workerDirectory, memoryBudget, epoch),
+                    epoch -> new SeriesProvider(chunkCluster, getMaintenance().getPlans(), memoryBudget, epoch),
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
             services.add(fits.getRpcService());

@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.Arrays;
 
 /**
- * Sorts pairs whose keys mostly lie on an evenly spaced grid, and drops those with a NULL value. One pass
+ * Sorts pairs whose keys mostly lie on an evenly spaced grid, and by default drops those with a NULL value. One pass
  * partitions the values into buckets of consecutive grid slots, and another moves each to its slot within the L2 cache.
  * Duplicate keys, off-grid keys and non-finite values go to an overflow buffer, which
  * {@link KeyValueSorter} sorts. An instance reuses its memory and is not thread-safe.
@@ -30,6 +30,7 @@ public final class GridSorter {
 
     private KeyRange range = KeyRange.ALL;
     private int maxPairCount;
+    private boolean retainsNulls;
     private ExactDivisor step = ExactDivisor.of(1);
     private long firstSlotKey;
     private int slotCount;
@@ -46,6 +47,12 @@ public final class GridSorter {
         samples.clear();
         slotCount = 0;
         filledCount = 0;
+        retainsNulls = false;
+    }
+
+    /** Makes the current sort keep the pairs with a NULL value. */
+    public void retainNulls() {
+        retainsNulls = true;
     }
 
     public void addPairs(KeyValueBuffer pairs) {
@@ -56,7 +63,7 @@ public final class GridSorter {
         }
     }
 
-    /** Ends the input, and returns whether the non-NULL pairs exactly fill a grid of at least two slots. */
+    /** Ends the input, and returns whether the retained pairs exactly fill a grid of at least two slots. */
     public boolean fillSlots() {
         if (samples.size() < SAMPLE_COUNT) {
             partitionPairs(samples);
@@ -72,7 +79,7 @@ public final class GridSorter {
         return new FullGrid(firstSlotKey, step.value(), slots, slotCount);
     }
 
-    /** Returns the non-NULL pairs in key order. Can be called once, after {@link #fillSlots}. */
+    /** Returns the retained pairs in key order. Can be called once, after {@link #fillSlots}. */
     public KeyValueBuffer mergePairs() {
         overflowSorter.sort(overflow);
         int remainingCount = overflow.size();
@@ -128,7 +135,7 @@ public final class GridSorter {
 
     private void partitionPairs(KeyValueBuffer pairs) {
         for (int index = appendToBuckets(pairs, 0); index < pairs.size(); index = appendToBuckets(pairs, index + 1)) {
-            if (!KeyValueBuffer.isNull(pairs.getValues()[index])) {
+            if (retainsNulls || !KeyValueBuffer.isNull(pairs.getValues()[index])) {
                 overflow.append(pairs.getKeys()[index], pairs.getValues()[index]);
             }
         }

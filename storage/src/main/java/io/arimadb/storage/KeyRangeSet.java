@@ -1,6 +1,7 @@
 package io.arimadb.storage;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -63,12 +64,12 @@ public record KeyRangeSet(List<KeyRange> ranges) {
     }
 
     public boolean overlaps(KeyRange range) {
-        int index = findCeilingIndex(range.firstKey());
+        int index = KeyRange.findStartIndex(ranges, range);
         return index < ranges.size() && ranges.get(index).overlaps(range);
     }
 
     public boolean encloses(KeyRange range) {
-        int index = findCeilingIndex(range.firstKey());
+        int index = KeyRange.findStartIndex(ranges, range);
         return index < ranges.size() && ranges.get(index).encloses(range);
     }
 
@@ -76,7 +77,7 @@ public record KeyRangeSet(List<KeyRange> ranges) {
     public List<KeyRange> subtractFrom(KeyRange range) {
         List<KeyRange> parts = new ArrayList<>(1);
         long firstKey = range.firstKey();
-        for (int index = findCeilingIndex(firstKey);
+        for (int index = KeyRange.findStartIndex(ranges, range);
                 index < ranges.size() && ranges.get(index).overlaps(range);
                 index++) {
             KeyRange excluded = ranges.get(index);
@@ -92,18 +93,23 @@ public record KeyRangeSet(List<KeyRange> ranges) {
         return parts;
     }
 
-    /** Returns the index of the first range whose last key is at least {@code key}, or the number of ranges. */
-    private int findCeilingIndex(long key) {
-        int low = 0;
-        int high = ranges.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (ranges.get(middle).lastKey() < key) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+    /** Returns the parts of this set that are in {@code range}, in key order. */
+    public List<KeyRange> intersect(KeyRange range) {
+        return Lists.transform(
+                ranges.subList(KeyRange.findStartIndex(ranges, range), KeyRange.findEndIndex(ranges, range)),
+                part -> part.intersect(range).orElseThrow());
+    }
+
+    /** Returns a superset of at most {@code maxRangeCount} ranges, by closing the shortest gaps. */
+    public KeyRangeSet coarsen(int maxRangeCount) {
+        if (ranges.size() <= maxRangeCount) {
+            return this;
         }
-        return low;
+        List<KeyRange> covering = new ArrayList<>(ranges);
+        subtractFrom(ranges.getFirst().span(ranges.getLast())).stream()
+                .sorted(Comparator.comparingDouble(KeyRange::countKeys))
+                .limit((long) ranges.size() - maxRangeCount)
+                .forEach(covering::add);
+        return new KeyRangeSet(covering);
     }
 }

@@ -72,7 +72,13 @@ public final class Worker implements AutoCloseable {
         List<BindableService> services = List.of(
                 membership.getWitness(),
                 new BlockService(blocks, membership::getDiskId, peers, executor),
-                new ChunkService(chunkStore, blocks::open, peers, executor, memoryBudget));
+                new ChunkService(
+                        chunkStore,
+                        blocks::open,
+                        bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)),
+                        peers,
+                        executor,
+                        memoryBudget));
         server = RpcServer.start(
                 config.bindAddress().host(),
                 config.bindAddress().port(),

@@ -67,7 +67,8 @@ public class BlockBenchmark extends RowBenchmark {
     @Benchmark
     public int writeSlices() {
         encodedSlices.clear();
-        shuffledRanges.forEach(range -> reader.writeSlices(block, 1, range, KeyRangeSet.EMPTY, encodedSlices));
+        shuffledRanges.forEach(
+                range -> reader.writeSlices(block, new int[] {1}, range, KeyRangeSet.EMPTY, encodedSlices));
         return encodedSlices.size();
     }
 

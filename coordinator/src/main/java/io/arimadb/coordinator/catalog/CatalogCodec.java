@@ -30,6 +30,7 @@ public final class CatalogCodec {
                     .setCoordinatorId(transaction.coordinatorId())
                     .setPinnedSinceId(transaction.pinnedSinceId())
                     .setStagedRestore(transaction.stagedRestore())
+                    .setIsCompaction(transaction.isCompaction())
                     .addAllPinnedTableIds(transaction.pinnedTableIds());
         }
         TableCodec tableCodec = new TableCodec();
@@ -64,7 +65,8 @@ public final class CatalogCodec {
                     open.getCoordinatorId(),
                     open.getPinnedTableIdsList(),
                     open.getPinnedSinceId(),
-                    open.getStagedRestore()));
+                    open.getStagedRestore(),
+                    open.getIsCompaction()));
         }
         message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
         message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));

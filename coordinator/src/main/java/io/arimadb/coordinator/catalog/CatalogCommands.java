@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Lists;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -8,6 +9,7 @@ import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRangeSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,18 @@ public final class CatalogCommands {
                 .build();
     }
 
+    /**
+     * Begins the table's only compaction, closing any other. Until it closes, the table keeps every block and every tombstone,
+     * so its result is right whatever is written meanwhile. Its base snapshot must be read after this command.
+     */
+    public static CatalogCommand beginCompaction(long tableId) {
+        return CatalogCommand.newBuilder()
+                .setBeginTransaction(CatalogCommand.BeginTransaction.newBuilder()
+                        .addPinnedTableIds(tableId)
+                        .setIsCompaction(true))
+                .build();
+    }
+
     /** Begins a transaction that keeps the tables' blocks as of {@code snapshot}, unless they are already released. */
     public static CatalogCommand pinTables(CatalogState snapshot, Collection<Long> tableIds) {
         return CatalogCommand.newBuilder()
@@ -184,6 +198,15 @@ public final class CatalogCommands {
         removedBlockIds.forEach(blockId -> command.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
         command.addAllAddedBlocks(addedBlocks);
         return CatalogCommand.newBuilder().setReplaceBlocks(command).build();
+    }
+
+    /** Commits a {@link #beginCompaction} whose {@code addedBlocks} hold all rows that {@code base} has in {@code keys}. */
+    public static CatalogCommand replaceRanges(
+            long transactionId, TableSnapshot base, KeyRangeSet keys, List<WrittenBlock> addedBlocks) {
+        CatalogCommand.Builder command = replaceBlocks(transactionId, base, List.of(), addedBlocks).toBuilder();
+        command.getReplaceBlocksBuilder()
+                .addAllReplacedRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage));
+        return command.build();
     }
 
     /** Turns retired blocks into garbage, skipping those not in {@link CatalogState#getReleasableBlocks}. */

@@ -9,6 +9,7 @@ import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.TableSchema;
 import java.util.Collection;
 import java.util.List;

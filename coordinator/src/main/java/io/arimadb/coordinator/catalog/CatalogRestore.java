@@ -10,7 +10,7 @@ import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.StagedRestore;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredTable;
-import java.util.List;
+import io.arimadb.storage.Tombstones;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.pcollections.TreePVector;
@@ -114,7 +114,7 @@ public final class CatalogRestore {
                 filled.schema(),
                 definition.getVersion(),
                 filled.blocksById(),
-                List.of(),
+                Tombstones.EMPTY,
                 new ChangeLog(definition.getVersion(), TreePVector.empty()),
                 CatalogMessages.toGrants(definition.getGrantsList())));
     }

@@ -17,12 +17,15 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     static final ChangeLog EMPTY = new ChangeLog(0, TreePVector.empty());
     static final int MAX_ENTRY_COUNT = 4096;
 
+    /** More ranges are coarsened, so that scattered corrections do not displace the whole log. */
+    private static final int MAX_ADDED_COUNT = 1024;
+
     /** One range that {@code version} changed. */
     public record Entry(long version, KeyRange range) {}
 
     ChangeLog addRanges(long version, List<KeyRange> ranges) {
-        PVector<Entry> extended =
-                entries.plusAll(Lists.transform(new KeyRangeSet(ranges).ranges(), range -> new Entry(version, range)));
+        PVector<Entry> extended = entries.plusAll(Lists.transform(
+                new KeyRangeSet(ranges).coarsen(MAX_ADDED_COUNT).ranges(), range -> new Entry(version, range)));
         boolean isFull = extended.size() > MAX_ENTRY_COUNT;
         return createTrimmed(
                 isFull ? extended.get(extended.size() - MAX_ENTRY_COUNT - 1).version() : baseVersion, extended);

@@ -124,13 +124,18 @@ final class CommandExecutor {
     }
 
     private void beginTransaction(CatalogCommand.BeginTransaction command) {
+        if (command.getIsCompaction()) {
+            command.getPinnedTableIdsList()
+                    .forEach(tableId -> next.transactions = next.transactions.closeCompaction(tableId));
+        }
         result = next.transactions.lastId() + 1;
         next.transactions = next.transactions.putTransaction(new OpenTransaction(
                 result,
                 record.getCoordinatorId(),
                 List.copyOf(command.getPinnedTableIdsList()),
                 command.hasPinnedSinceId() ? command.getPinnedSinceId() : result,
-                ByteString.EMPTY));
+                ByteString.EMPTY,
+                command.getIsCompaction()));
     }
 
     private void changeReplicas(CatalogCommand.ChangeReplicas command) {

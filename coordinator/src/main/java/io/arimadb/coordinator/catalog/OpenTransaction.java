@@ -8,6 +8,16 @@ import java.util.List;
  *
  * @param pinnedSinceId the pins cover the blocks retired after the transaction with this id began
  * @param stagedRestore the fragments of a {@code StagedRestore} that have been logged so far
+ * @param isCompaction whether it compacts the pinned tables. A table has one such transaction at a time
  */
 public record OpenTransaction(
-        long id, int coordinatorId, List<Long> pinnedTableIds, long pinnedSinceId, ByteString stagedRestore) {}
+        long id,
+        int coordinatorId,
+        List<Long> pinnedTableIds,
+        long pinnedSinceId,
+        ByteString stagedRestore,
+        boolean isCompaction) {
+    boolean compactsTable(long tableId) {
+        return isCompaction && pinnedTableIds.contains(tableId);
+    }
+}

@@ -25,15 +25,7 @@ final class RangeIndex {
     }
 
     boolean encloses(KeyRange range) {
-        return hasRange(range.firstKey(), range.lastKey());
-    }
-
-    boolean overlaps(KeyRange range) {
-        return hasRange(range.lastKey(), range.firstKey());
-    }
-
-    private boolean hasRange(long maxFirstKey, long minLastKey) {
-        Map.Entry<Long, Long> candidate = lastKeysByFirstKey.floorEntry(maxFirstKey);
-        return candidate != null && candidate.getValue() >= minLastKey;
+        Map.Entry<Long, Long> candidate = lastKeysByFirstKey.floorEntry(range.firstKey());
+        return candidate != null && candidate.getValue() >= range.lastKey();
     }
 }

@@ -1,12 +1,16 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +37,8 @@ final class TableCodec {
                 .forEach(message::addAddedBlocks);
         Sets.difference(knownIds, table.blocksById().keySet())
                 .forEach(blockId -> message.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
-        table.tombstones()
-                .forEach(tombstone -> message.addTombstones(encodeRange(tombstone.range(), tombstone.commitOrder())));
+        encodeTombstones(
+                predecessor == null ? Tombstones.EMPTY : predecessor.tombstones(), table.tombstones(), message);
         for (ChangeLog.Entry change : table.changeLog().entries()) {
             if (change.version() > knownVersion) {
                 message.addAddedChanges(encodeRange(change.range(), new CommitOrder(change.version(), 0)));
@@ -65,6 +69,10 @@ final class TableCodec {
                         Lists.transform(message.getAddedBlocksList(), TableCodec::decodeBlock), BlockEntry::id));
         List<Tombstone> tombstones = Lists.transform(
                 message.getTombstonesList(), range -> new Tombstone(decodeRange(range), decodeOrder(range)));
+        Set<Long> removedKeys = Set.copyOf(message.getRemovedTombstoneKeysList());
+        Tombstones inherited = base.tombstones()
+                .filter(tombstone -> message.getInheritsTombstones()
+                        && !removedKeys.contains(tombstone.range().firstKey()));
         List<ChangeLog.Entry> changes = Lists.transform(
                 message.getAddedChangesList(), range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range)));
         ChangeLog changeLog = ChangeLog.createTrimmed(
@@ -76,11 +84,25 @@ final class TableCodec {
                 base.schema(),
                 message.getVersion(),
                 blocks,
-                List.copyOf(tombstones),
+                inherited.plus(tombstones),
                 changeLog,
                 CatalogMessages.toGrants(message.getGrantsList()));
         predecessorsByTableId.put(table.id(), table);
         return table;
+    }
+
+    private static void encodeTombstones(Tombstones known, Tombstones current, StoredTable.Builder message) {
+        message.setInheritsTombstones(true);
+        if (!known.equals(current)) {
+            Set<Tombstone> knownSet = ImmutableSet.copyOf(known.asList());
+            Set<Tombstone> currentSet = ImmutableSet.copyOf(current.asList());
+            Sets.difference(currentSet, knownSet)
+                    .forEach(tombstone ->
+                            message.addTombstones(encodeRange(tombstone.range(), tombstone.commitOrder())));
+            Sets.difference(knownSet, currentSet)
+                    .forEach(tombstone ->
+                            message.addRemovedTombstoneKeys(tombstone.range().firstKey()));
+        }
     }
 
     private static StoredTable.Block encodeBlock(BlockEntry block) {
@@ -105,7 +127,7 @@ final class TableCodec {
         return StoredTable.OrderedRange.newBuilder()
                 .setRange(BlockMessages.toMessage(range))
                 .setVersion(order.version())
-                .setStatementIndex(order.statementIndex())
+                .setSequence(order.sequence())
                 .build();
     }
 
@@ -114,6 +136,6 @@ final class TableCodec {
     }
 
     private static CommitOrder decodeOrder(StoredTable.OrderedRange message) {
-        return new CommitOrder(message.getVersion(), message.getStatementIndex());
+        return new CommitOrder(message.getVersion(), message.getSequence());
     }
 }

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -9,11 +10,14 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,9 @@ import org.pcollections.PSortedMap;
 
 /** Applies one transaction or compaction to the tables and the block locations. */
 final class TableEditor {
+    /** Above every statement index. */
+    private static final long FIRST_COMPACTION_SEQUENCE = 1L << 31;
+
     private final CatalogState previous;
     private final StateBuilder next;
     /** By table name. A tombstone carries its commit order, so all those of a transaction can be applied at its end. */
@@ -58,18 +65,43 @@ final class TableEditor {
     }
 
     void replaceBlocks(CatalogCommand.ReplaceBlocks command) {
+        boolean isExclusive =
+                next.transactions.getOpenTransaction(command.getTransactionId()).compactsTable(command.getTableId());
         next.transactions = next.transactions.commitTransaction(command.getTransactionId());
         TableSnapshot table = next.getTable(command.getTableName(), command.getTableId());
-        List<BlockId> removedIds = Lists.transform(command.getRemovedBlockIdsList(), BlockMessages::fromMessage);
-        if (!removedIds.stream().allMatch(table.blocksById()::containsKey)) {
+        List<BlockId> removedIds = command.getRemovedBlockIdsList().stream()
+                .map(BlockMessages::fromMessage)
+                .filter(table.blocksById()::containsKey)
+                .toList();
+        // A compaction of format version 1 or 2 did not keep the tombstones that removed its sources.
+        if (!isExclusive && removedIds.size() < command.getRemovedBlockIdsCount()) {
             throw new ArimadbException(
                     ErrorCode.SERIALIZATION_FAILURE,
                     "a block of table \"%s\" was removed during its compaction".formatted(table.name()));
         }
         // The new blocks already reflect every tombstone up to the base version, and none after it.
-        CommitOrder order = new CommitOrder(command.getBaseVersion(), Integer.MAX_VALUE);
-        next.putTable(
-                dropSpentTombstones(addBlocks(retireBlocks(table, removedIds), command.getAddedBlocksList(), order)));
+        CommitOrder order = new CommitOrder(command.getBaseVersion(), FIRST_COMPACTION_SEQUENCE + previous.logIndex);
+        table = addBlocks(retireBlocks(table, removedIds), command.getAddedBlocksList(), order);
+        if (command.getReplacedRangesCount() > 0) {
+            checkArgument(isExclusive, "transaction %s does not compact table %s", command.getTransactionId(), table);
+            table = hideReplacedRows(table, command.getReplacedRangesList(), order);
+        }
+        next.putTable(dropSpentTombstones(table));
+    }
+
+    /** Deletes the older copies of the rows in {@code ranges}, and retires the blocks that have no other rows. */
+    private TableSnapshot hideReplacedRows(TableSnapshot table, List<KeyRangeMessage> ranges, CommitOrder order) {
+        TableSnapshot hidden = table.withManifest(
+                table.blocksById(),
+                table.tombstones()
+                        .plus(Lists.transform(
+                                ranges, range -> new Tombstone(BlockMessages.fromMessage(range), order))));
+        return retireBlocks(
+                hidden,
+                hidden.getBlocks().stream()
+                        .filter(hidden::isFullyDeleted)
+                        .map(BlockEntry::id)
+                        .toList());
     }
 
     private void createTable(User owner, TableStatement statement) {
@@ -149,16 +181,16 @@ final class TableEditor {
 
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
         pendingTombstones.put(table.name(), tombstone);
-        next.putTable(table.withChange(tombstone.commitOrder().version(), List.of(tombstone.range())));
     }
 
     /** Retires the blocks inside a pending tombstone's range, and stores the tombstones that cut other blocks. */
     private void applyTombstones(String tableName) {
         List<Tombstone> added = pendingTombstones.removeAll(tableName);
         TableSnapshot table = requireNonNull(next.tables.get(tableName));
-        table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added));
+        table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added))
+                .withChange(added.getFirst().commitOrder().version(), Lists.transform(added, Tombstone::range));
         next.putTable(dropSpentTombstones(
-                table.withManifest(table.blocksById(), TombstoneSweeps.appendTombstones(table.tombstones(), added))));
+                table.withManifest(table.blocksById(), table.tombstones().plus(added))));
     }
 
     private TableSnapshot addBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
@@ -184,12 +216,12 @@ final class TableEditor {
         return table.withManifest(table.blocksById().minusAll(blockIds), table.tombstones());
     }
 
-    /**
-     * A running compaction cannot need a dropped tombstone: one that deletes any of its rows applies to one of its input
-     * blocks, and the compaction is refused if such a block has left the table.
-     */
-    private static TableSnapshot dropSpentTombstones(TableSnapshot table) {
-        return table.withManifest(
-                table.blocksById(), TombstoneSweeps.findEffectiveTombstones(table.getBlocks(), table.tombstones()));
+    /** A running compaction may add blocks to which a tombstone applies that is spent now. */
+    private TableSnapshot dropSpentTombstones(TableSnapshot table) {
+        return next.transactions.findCompaction(table.id()).isPresent()
+                ? table
+                : table.withManifest(
+                        table.blocksById(),
+                        TombstoneSweeps.findEffectiveTombstones(table.getBlocks(), table.tombstones()));
     }
 }

@@ -1,11 +1,12 @@
 package io.arimadb.coordinator.catalog;
 
-import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.VisibleBlock;
+import com.google.common.collect.Comparators;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.Tombstones;
 import java.util.Collection;
 import java.util.List;
 import org.pcollections.PSortedMap;
@@ -19,7 +20,7 @@ import org.pcollections.TreePSet;
  *
  * @param id never reused; {@link #UNCOMMITTED_ID} in the preview of the transaction that creates the table
  * @param version the number of committed transactions that changed the table, including the one that created it
- * @param tombstones in commit order
+ *
  * @param grants the privileges of users other than the owner; changing them leaves {@code version} as it is
  */
 public record TableSnapshot(
@@ -29,14 +30,14 @@ public record TableSnapshot(
         TableSchema schema,
         long version,
         PSortedMap<BlockId, BlockEntry> blocksById,
-        List<Tombstone> tombstones,
+        Tombstones tombstones,
         ChangeLog changeLog,
         PSortedSet<Grant> grants) {
     public static final long UNCOMMITTED_ID = 0;
 
     static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
         return new TableSnapshot(
-                id, name, owner, schema, 1, TreePMap.empty(), List.of(), ChangeLog.EMPTY, TreePSet.empty());
+                id, name, owner, schema, 1, TreePMap.empty(), Tombstones.EMPTY, ChangeLog.EMPTY, TreePSet.empty());
     }
 
     /** Returns the manifest, ordered by block id. */
@@ -44,25 +45,46 @@ public record TableSnapshot(
         return blocksById.values();
     }
 
-    /** Returns the sorted, disjoint ranges whose rows are deleted from {@code block}. */
-    public KeyRangeSet getDeletedRanges(BlockEntry block) {
-        if (tombstones.isEmpty()) {
-            return KeyRangeSet.EMPTY;
-        }
-        return new KeyRangeSet(tombstones.stream()
-                .filter(tombstone -> tombstone.appliesTo(block))
-                .map(Tombstone::range)
-                .toList());
-    }
-
     /** Returns whether tombstones cover all keys of {@code block}, so that no reader needs it. */
     public boolean isFullyDeleted(BlockEntry block) {
-        return getDeletedRanges(block).encloses(block.keyRange());
+        return tombstones.deletesAll(block.keyRange(), block.commitOrder());
     }
 
-    /** Returns {@code block} with its tombstones resolved, as workers take it. */
-    public VisibleBlock toVisibleBlock(BlockEntry block) {
-        return BlockMessages.toVisibleBlock(block.id(), getDeletedRanges(block));
+    /** Includes the rows that tombstones delete. */
+    public long sumStoredRows() {
+        return getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
+    }
+
+    /** Returns the size of one replica of every block. */
+    public long sumStoredBytes() {
+        return getBlocks().stream().mapToLong(BlockEntry::byteCount).sum();
+    }
+
+    /** Estimates the fraction of a block's rows that are deleted, as if its keys were evenly spaced. */
+    public double estimateDeletedFraction(BlockEntry block) {
+        return tombstones.estimateDeletedFraction(block.keyRange(), block.commitOrder());
+    }
+
+    /** Returns whether {@code block} can have a visible row with one of {@code keys}. */
+    public boolean canHaveRows(BlockEntry block, KeyRangeSet keys) {
+        for (KeyRange part : keys.intersect(block.keyRange())) {
+            if (!tombstones.deletesAll(part, block.commitOrder())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the tombstones that can delete any of {@code keys} from {@code blocks}. */
+    public Tombstones selectTombstones(Collection<BlockEntry> blocks, KeyRangeSet keys) {
+        List<KeyRange> parts = new KeyRangeSet(
+                        blocks.stream().map(BlockEntry::keyRange).toList())
+                .ranges().stream()
+                        .flatMap(range -> keys.intersect(range).stream())
+                        .toList();
+        CommitOrder earliestOrder =
+                blocks.stream().map(BlockEntry::commitOrder).reduce(CommitOrder.LAST, Comparators::min);
+        return tombstones.select(new KeyRangeSet(parts), earliestOrder);
     }
 
     /**
@@ -73,7 +95,7 @@ public record TableSnapshot(
         return olderVersion > version ? KeyRangeSet.ALL : changeLog.getRangesChangedSince(olderVersion);
     }
 
-    TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, List<Tombstone> newTombstones) {
+    public TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, Tombstones newTombstones) {
         return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants);
     }
 

@@ -2,20 +2,23 @@ package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.ImmutableList;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Relates tombstones to blocks by sweeps in commit order. They run on the thread that applies the log, where comparing
- * all pairs would stall every session. All lists of tombstones are in commit order.
+ * Relates tombstones to blocks by sweeps. They run on the thread that applies the log, where comparing
+ * all pairs would stall every session.
  */
 final class TombstoneSweeps {
     private TombstoneSweeps() {}
 
     /**
-     * Returns the blocks that one later tombstone encloses. Neighbouring tombstones must not be merged here: the
+     * Returns the blocks that a later one of {@code tombstones}, which are in commit order, encloses. Neighbouring tombstones must not be merged here: the
      * outcome of a logged compaction depends on which blocks have left the table.
      */
     static List<BlockId> findEnclosedBlocks(Collection<BlockEntry> blocks, List<Tombstone> tombstones) {
@@ -23,7 +26,7 @@ final class TombstoneSweeps {
         RangeIndex laterRanges = new RangeIndex();
         int index = tombstones.size() - 1;
         for (BlockEntry block : sortBlocks(blocks).reversed()) {
-            while (index >= 0 && tombstones.get(index).isLaterThan(block)) {
+            while (index >= 0 && tombstones.get(index).commitOrder().isAfter(block.commitOrder())) {
                 laterRanges.addRange(tombstones.get(index--).range());
             }
             if (laterRanges.encloses(block.keyRange())) {
@@ -33,37 +36,21 @@ final class TombstoneSweeps {
         return enclosedIds;
     }
 
-    /** Returns both lists together, without the tombstones that a later one of {@code added} encloses. */
-    static List<Tombstone> appendTombstones(List<Tombstone> existing, List<Tombstone> added) {
-        List<Tombstone> retained = new ArrayList<>();
-        RangeIndex laterRanges = new RangeIndex();
-        for (Tombstone tombstone : added.reversed()) {
-            if (!laterRanges.encloses(tombstone.range())) {
-                retained.add(tombstone);
-                laterRanges.addRange(tombstone.range());
-            }
+    /** Returns the tombstones that overlap an earlier one of {@code blocks}. */
+    static Tombstones findEffectiveTombstones(Collection<BlockEntry> blocks, Tombstones tombstones) {
+        if (tombstones.isEmpty()) {
+            return tombstones;
         }
-        existing.reversed().stream()
-                .filter(tombstone -> !laterRanges.encloses(tombstone.range()))
-                .forEach(retained::add);
-        return retained.reversed();
+        // With negated orders, the index gives each key its earliest block instead of its latest deletion.
+        Tombstones earliestBlocks = Tombstones.of(blocks.stream()
+                .map(block -> new Tombstone(block.keyRange(), negateOrder(block.commitOrder())))
+                .toList());
+        return tombstones.filter(
+                tombstone -> earliestBlocks.deletesAny(tombstone.range(), negateOrder(tombstone.commitOrder())));
     }
 
-    /** Returns the tombstones that apply to at least one of {@code blocks}. */
-    static List<Tombstone> findEffectiveTombstones(Collection<BlockEntry> blocks, List<Tombstone> tombstones) {
-        List<BlockEntry> sortedBlocks = tombstones.isEmpty() ? List.of() : sortBlocks(blocks);
-        List<Tombstone> effective = new ArrayList<>();
-        RangeIndex earlierRanges = new RangeIndex();
-        int index = 0;
-        for (Tombstone tombstone : tombstones) {
-            while (index < sortedBlocks.size() && tombstone.isLaterThan(sortedBlocks.get(index))) {
-                earlierRanges.addRange(sortedBlocks.get(index++).keyRange());
-            }
-            if (earlierRanges.overlaps(tombstone.range())) {
-                effective.add(tombstone);
-            }
-        }
-        return List.copyOf(effective);
+    private static CommitOrder negateOrder(CommitOrder order) {
+        return new CommitOrder(Long.MAX_VALUE - order.version(), -order.sequence());
     }
 
     private static List<BlockEntry> sortBlocks(Collection<BlockEntry> blocks) {

@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.util.List;
+import java.util.Optional;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -22,7 +23,8 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
                 transaction.coordinatorId(),
                 transaction.pinnedTableIds(),
                 transaction.pinnedSinceId(),
-                transaction.stagedRestore().concat(command.getFragment())));
+                transaction.stagedRestore().concat(command.getFragment()),
+                transaction.isCompaction()));
     }
 
     TransactionRegistry commitTransaction(long id) {
@@ -49,6 +51,18 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
                 .map(OpenTransaction::id)
                 .toList();
         return new TransactionRegistry(open.minusAll(ids), lastId);
+    }
+
+    Optional<OpenTransaction> findCompaction(long tableId) {
+        return open.values().stream()
+                .filter(transaction -> transaction.compactsTable(tableId))
+                .findFirst();
+    }
+
+    TransactionRegistry closeCompaction(long tableId) {
+        return findCompaction(tableId)
+                .map(compaction -> closeTransaction(compaction.id()))
+                .orElse(this);
     }
 
     TransactionRegistry skipIds(long count) {

@@ -10,7 +10,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,13 +19,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The blocks of a snapshot that overlap some keys, grouped by their live replicas. */
+/** The blocks of a snapshot that can have visible rows with some keys, grouped by their live replicas. Immutable. */
 public final class BlockSources {
     private final TableSnapshot snapshot;
     private final KeyRangeSet keys;
     private final WorkerSet workers;
     private final WorkerSet preferences;
-    private final Map<List<Integer>, List<VisibleEntry>> blocksByReplicas = new LinkedHashMap<>();
+    private final Map<List<Integer>, List<BlockEntry>> blocksByReplicas = new LinkedHashMap<>();
+
+    /** The blocks that one request reads, and the tombstones that apply to them. */
+    public record Selection(List<BlockSource> sources, TombstonesMessage tombstones) {}
 
     /**
      * Throws {@code UNAVAILABLE} if one of the blocks has no live replica.
@@ -39,21 +42,23 @@ public final class BlockSources {
         this.workers = cluster.getWorkers();
         CatalogState state = cluster.catalog().getLocalState();
         for (BlockEntry block : snapshot.getBlocks()) {
-            if (keys.overlaps(block.keyRange())) {
+            if (snapshot.canHaveRows(block, keys)) {
                 addBlock(block, state.getReplicas(block.id()));
             }
         }
     }
 
-    /** Returns sources that share each group's blocks between its replicas, so that every block is read once. */
-    public List<BlockSource> splitBetweenReplicas() {
-        List<BlockSource> sources = new ArrayList<>();
+    /** Returns selections of one source each, which share each group's blocks between its replicas. */
+    public List<Selection> splitBetweenReplicas() {
+        List<Selection> selections = new ArrayList<>();
         blocksByReplicas.forEach((replicas, blocks) -> {
-            for (List<VisibleEntry> share : Lists.partition(blocks, Math.ceilDiv(blocks.size(), replicas.size()))) {
-                sources.add(toMessage(orderReplicas(replicas, sources.size()), share));
+            for (List<BlockEntry> share : Lists.partition(blocks, Math.ceilDiv(blocks.size(), replicas.size()))) {
+                selections.add(new Selection(
+                        List.of(toMessage(orderReplicas(replicas, selections.size()), share)),
+                        BlockMessages.toMessage(snapshot.selectTombstones(share, keys))));
             }
         });
-        return sources;
+        return selections;
     }
 
     /**
@@ -61,23 +66,25 @@ public final class BlockSources {
      * differ in their choice of other replicas and in the group that they start with, which spreads the load.
      * Neighbouring workers build neighbouring keys and choose alike, so a replica reads one contiguous part of a block.
      */
-    List<BlockSource> listForReader(int readerId, KeyRangeSet ranges) {
+    public Selection selectForReader(int readerId, KeyRangeSet ranges) {
         List<BlockSource> sources = new ArrayList<>();
+        List<BlockEntry> selected = new ArrayList<>();
         blocksByReplicas.forEach((replicas, blocks) -> {
-            List<VisibleEntry> overlapping = blocks.stream()
-                    .filter(entry -> ranges.overlaps(entry.block.keyRange()))
+            List<BlockEntry> overlapping = blocks.stream()
+                    .filter(block -> snapshot.canHaveRows(block, ranges))
                     .toList();
             if (!overlapping.isEmpty()) {
                 int firstIndex = replicas.contains(readerId)
                         ? replicas.indexOf(readerId)
                         : readerId * replicas.size() / workers.getLiveWorkers().size();
                 sources.add(addRelay(toMessage(orderReplicas(replicas, firstIndex), overlapping), readerId));
+                selected.addAll(overlapping);
             }
         });
         Collections.rotate(
                 sources,
                 readerId * sources.size() / Math.max(1, workers.getLiveWorkers().size()));
-        return sources;
+        return new Selection(sources, BlockMessages.toMessage(snapshot.selectTombstones(selected, ranges)));
     }
 
     private BlockSource addRelay(BlockSource source, int readerId) {
@@ -92,10 +99,6 @@ public final class BlockSources {
     }
 
     private void addBlock(BlockEntry block, List<Integer> replicas) {
-        KeyRangeSet deletedRanges = snapshot.getDeletedRanges(block);
-        if (deletedRanges.encloses(block.keyRange())) {
-            return;
-        }
         List<Integer> liveReplicas =
                 replicas.stream().filter(workers::isLive).sorted().toList();
         if (liveReplicas.isEmpty()) {
@@ -104,11 +107,7 @@ public final class BlockSources {
                     "block %s of table \"%s\" is unreachable: workers %s are down"
                             .formatted(block.id(), snapshot.name(), replicas));
         }
-        blocksByReplicas
-                .computeIfAbsent(liveReplicas, _ -> new ArrayList<>())
-                .add(new VisibleEntry(
-                        block,
-                        deletedRanges.ranges().stream().filter(keys::overlaps).toList()));
+        blocksByReplicas.computeIfAbsent(liveReplicas, _ -> new ArrayList<>()).add(block);
     }
 
     private List<Integer> orderReplicas(List<Integer> replicas, int firstIndex) {
@@ -118,25 +117,23 @@ public final class BlockSources {
                 Comparator.comparing(workerId -> !preferences.isPreferred(workerId)), rotated);
     }
 
-    private static BlockSource toMessage(List<Integer> workerIds, List<VisibleEntry> blocks) {
+    private static BlockSource toMessage(List<Integer> workerIds, List<BlockEntry> blocks) {
         BlockSource.Builder source = BlockSource.newBuilder().addAllWorkerIds(workerIds);
         for (int index = 0; index < blocks.size(); ) {
-            VisibleEntry first = blocks.get(index);
+            BlockEntry first = blocks.get(index);
             BlockRun.Builder run = BlockRun.newBuilder()
-                    .setTransactionId(first.block.id().transactionId())
-                    .addAllDeletedRanges(Lists.transform(first.deletedRanges, BlockMessages::toMessage));
-            while (index < blocks.size() && blocks.get(index).sharesRunWith(first)) {
-                run.addSequences(blocks.get(index++).block.id().sequence());
+                    .setTransactionId(first.id().transactionId())
+                    .setCommitOrder(BlockMessages.toMessage(first.commitOrder()));
+            while (index < blocks.size() && areInOneRun(first, blocks.get(index))) {
+                run.addSequences(blocks.get(index++).id().sequence());
             }
             source.addBlocks(run);
         }
         return source.build();
     }
 
-    private record VisibleEntry(BlockEntry block, List<KeyRange> deletedRanges) {
-        boolean sharesRunWith(VisibleEntry other) {
-            return block.id().transactionId() == other.block.id().transactionId()
-                    && deletedRanges.equals(other.deletedRanges);
-        }
+    private static boolean areInOneRun(BlockEntry first, BlockEntry second) {
+        return first.id().transactionId() == second.id().transactionId()
+                && first.commitOrder().equals(second.commitOrder());
     }
 }

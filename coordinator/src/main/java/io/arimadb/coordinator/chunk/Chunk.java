@@ -1,12 +1,8 @@
 package io.arimadb.coordinator.chunk;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ChunkId;
-import io.arimadb.rpc.proto.ChunkItem;
-import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * guarded by the {@link ChunkRegistry}.
  */
 public final class Chunk {
-    private static final int MAX_CACHED_RESULT_BYTES = 64 << 10;
+    /** The record, its id, its holders and its entry in the registry. */
+    private static final int BASE_BYTES = 900;
 
     final ChunkId id;
     final KeyRange interval;
@@ -27,12 +24,7 @@ public final class Chunk {
     final Map<Integer, Long> bootIdsByHolder = new LinkedHashMap<>();
 
     final Map<Integer, ListenableFuture<?>> buildsByWorker = new LinkedHashMap<>();
-    /** Descriptions and values that were read from the chunk, by request. */
-    final Cache<ChunkItem, ChunkItemResult> results = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(MAX_CACHED_RESULT_BYTES)
-            .<ChunkItem, ChunkItemResult>weigher((_, result) -> result.getSerializedSize())
-            .build();
+    final ReadResults results = new ReadResults();
     /** The worker that computes on this chunk when all is well, chosen to balance the series. */
     @Nullable
     Integer primaryWorkerId;
@@ -58,5 +50,9 @@ public final class Chunk {
             }
         });
         return holders;
+    }
+
+    long estimateBytes() {
+        return BASE_BYTES + results.getByteCount();
     }
 }

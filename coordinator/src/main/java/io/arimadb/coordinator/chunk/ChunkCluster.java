@@ -6,8 +6,8 @@ import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.scheduler.Scheduler;
 import java.util.Set;
 
-/** What one epoch's driver knows of the cluster. */
-public record ChunkCluster(Catalog catalog, Membership membership, ChunkClient client, long epoch) {
+/** What the leader knows of the cluster. */
+public record ChunkCluster(Catalog catalog, Membership membership, ChunkClient client) {
     public Scheduler getScheduler() {
         return client.getScheduler();
     }

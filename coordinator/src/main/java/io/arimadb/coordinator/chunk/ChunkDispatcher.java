@@ -87,7 +87,7 @@ public final class ChunkDispatcher implements AutoCloseable {
         ChunkItemResult[] results = new ChunkItemResult[chunks.size()];
         List<Integer> uncached = new ArrayList<>();
         for (int i = 0; i < results.length; i++) {
-            results[i] = chunks.get(i).results.getIfPresent(items.get(i));
+            results[i] = chunks.get(i).results.findResult(items.get(i));
             if (results[i] == null) {
                 uncached.add(i);
             }
@@ -108,7 +108,7 @@ public final class ChunkDispatcher implements AutoCloseable {
                     for (int i = 0; i < fetched.size(); i++) {
                         int index = uncached.get(i);
                         results[index] = fetched.get(i);
-                        chunks.get(index).results.put(items.get(index), results[index]);
+                        chunks.get(index).results.addResult(items.get(index), results[index]);
                     }
                     return List.of(results);
                 },

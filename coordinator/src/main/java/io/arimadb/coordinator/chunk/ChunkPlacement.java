@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -52,22 +53,44 @@ final class ChunkPlacement {
         if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
-        synchronized (registry) {
-            List<Chunk> selected = Lists.transform(indexes, chunks::get);
-            int[] workerIds = chooseWorkers(selected, workers);
-            startBuilds(context, selected, workerIds, workers);
-            Map<Integer, Assignment> assignments = new LinkedHashMap<>();
-            for (int i = 0; i < workerIds.length; i++) {
-                Assignment assignment = assignments.computeIfAbsent(
-                        workerIds[i], workerId -> new Assignment(workerId, new ArrayList<>(), new LinkedHashSet<>()));
-                assignment.indexes.add(indexes.get(i));
-                ListenableFuture<?> build = selected.get(i).buildsByWorker.get(workerIds[i]);
-                if (build != null) {
-                    assignment.builds.add(build);
+        List<Chunk> selected = Lists.transform(indexes, chunks::get);
+        Set<Chunk> preparedChunks = Set.of();
+        BlockSources sources = null;
+        while (true) {
+            synchronized (registry) {
+                List<Chunk> absent = selected.stream()
+                        .filter(chunk -> listCandidates(chunk, workers).isEmpty())
+                        .toList();
+                if (preparedChunks.containsAll(absent)) {
+                    int[] workerIds = chooseWorkers(selected, workers);
+                    if (sources != null) {
+                        startBuilds(context, sources, selected, workerIds, workers);
+                    }
+                    return createAssignments(selected, indexes, workerIds);
                 }
+                preparedChunks = ImmutableSet.<Chunk>builder()
+                        .addAll(preparedChunks)
+                        .addAll(absent)
+                        .build();
             }
-            return assignments.values();
+            // This visits the whole manifest, so it must not hold the lock that every pass needs.
+            sources = new BlockSources(cluster, context.getSnapshot(), getKeys(List.copyOf(preparedChunks)), workers);
         }
+    }
+
+    private static Collection<Assignment> createAssignments(
+            List<Chunk> chunks, List<Integer> indexes, int[] workerIds) {
+        Map<Integer, Assignment> assignments = new LinkedHashMap<>();
+        for (int i = 0; i < workerIds.length; i++) {
+            Assignment assignment = assignments.computeIfAbsent(
+                    workerIds[i], workerId -> new Assignment(workerId, new ArrayList<>(), new LinkedHashSet<>()));
+            assignment.indexes.add(indexes.get(i));
+            ListenableFuture<?> build = chunks.get(i).buildsByWorker.get(workerIds[i]);
+            if (build != null) {
+                assignment.builds.add(build);
+            }
+        }
+        return assignments.values();
     }
 
     /** Returns whether {@code workers} hold all the chunks, so that processing them there needs no build. */
@@ -127,13 +150,19 @@ final class ChunkPlacement {
         return workerIds;
     }
 
-    private static @Nullable Integer findWorker(Chunk chunk, WorkerSet workers) {
+    /** Returns the live workers that hold the chunk or are building it. */
+    private static List<Integer> listCandidates(Chunk chunk, WorkerSet workers) {
         List<Integer> candidates = chunk.getHolders(workers);
         for (int builderId : chunk.buildsByWorker.keySet()) {
             if (workers.isLive(builderId)) {
                 candidates.add(builderId);
             }
         }
+        return candidates;
+    }
+
+    private static @Nullable Integer findWorker(Chunk chunk, WorkerSet workers) {
+        List<Integer> candidates = listCandidates(chunk, workers);
         for (int workerId : candidates) {
             if (workers.isPreferred(workerId)) {
                 return workerId;
@@ -147,7 +176,8 @@ final class ChunkPlacement {
                 : null;
     }
 
-    private void startBuilds(SeriesContext context, List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
+    private void startBuilds(
+            SeriesContext context, BlockSources sources, List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
         // A job can have several items on one chunk.
         Map<Integer, SequencedSet<Chunk>> absentByWorker = new LinkedHashMap<>();
         for (int i = 0; i < workerIds.length; i++) {
@@ -158,12 +188,7 @@ final class ChunkPlacement {
                         .add(chunk);
             }
         }
-        if (absentByWorker.isEmpty()) {
-            return;
-        }
-        List<Chunk> allAbsent =
-                absentByWorker.values().stream().flatMap(Set::stream).toList();
-        BlockSources sources = new BlockSources(cluster, context.getSnapshot(), getKeys(allAbsent), workers);
+
         absentByWorker.forEach((workerId, absent) -> {
             ListenableFuture<?> build = startBuild(context, sources, workers.getStatus(workerId), List.copyOf(absent));
             absent.forEach(chunk -> chunk.buildsByWorker.put(workerId, build));
@@ -176,10 +201,12 @@ final class ChunkPlacement {
         Executor executor = cluster.getScheduler().getExecutor();
         ListenableFuture<BuildChunksResponse> call = Futures.submitAsync(
                 () -> {
+                    BlockSources.Selection selection = sources.selectForReader(worker.id(), getKeys(chunks));
                     BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
                             .setQueueKey(context.getQueueKey())
                             .setWorkerId(worker.id())
-                            .addAllSources(sources.listForReader(worker.id(), getKeys(chunks)));
+                            .addAllSources(selection.sources())
+                            .setTombstones(selection.tombstones());
                     chunks.forEach(chunk -> request.addChunks(
                             PlannedChunk.newBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount)));
                     return cluster.client().startCall(worker.id(), stub -> stub.buildChunks(request.build()));

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.block.BlockMessages;
@@ -14,21 +15,35 @@ import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 
-/** The chunks that exist, shared by all fits, analysts and table versions whose rows they match. Thread-safe. */
-public final class ChunkRegistry {
+/**
+ * The chunks that exist, shared by all fits, analysts and table versions whose rows they match. An open series pays for
+ * its own chunks. The least recently used of the others are dropped when the memory budget cannot spare their records.
+ * Thread-safe.
+ */
+public final class ChunkRegistry implements AutoCloseable {
     private final Catalog catalog;
     private final ListMultimap<Position, Chunk> chunks =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
-    /** The primary workers of outdated chunks. Their replacements inherit them, which keeps a series balanced. */
-    private final Map<Position, Integer> formerPrimaries = new HashMap<>();
+    /** The chunks that no series uses, least recently used first, with the bytes that are reserved for each. */
+    private final SequencedMap<Chunk, Long> idleChunks = new LinkedHashMap<>();
 
-    private final ListMultimap<Integer, ChunkId> lostHistoryIds = ArrayListMultimap.create();
+    private final MemoryBudget.Reservation reservation;
+    private final long maxIdleBytes;
+    private long idleBytes;
 
-    public ChunkRegistry(Catalog catalog) {
+    /** The forgotten chunks that their holders have yet to drop. */
+    private final ListMultimap<Integer, ChunkId> removedIds = ArrayListMultimap.create();
+
+    public ChunkRegistry(Catalog catalog, MemoryBudget budget) {
         this.catalog = catalog;
+        reservation = budget.openReservation("(chunks)", "the records of cached chunks");
+        maxIdleBytes = budget.getMaxShareBytes() / 4;
     }
 
     /** Returns a chunk with the snapshot's rows for each interval, built or not, and keeps them until released. */
@@ -49,23 +64,34 @@ public final class ChunkRegistry {
                     .orElseGet(() -> addChunk(position, createChunkId(position, snapshot.version())));
             chunk.storedRowCount = Math.toIntExact(interval.rowCount());
             chunk.useCount++;
+            markAsUsed(chunk);
             acquired.add(chunk);
         }
+        evictChunks();
         return acquired;
     }
 
     public synchronized void releaseChunks(List<Chunk> released) {
-        released.forEach(chunk -> chunk.useCount--);
+        for (Chunk chunk : released) {
+            if (--chunk.useCount == 0) {
+                markAsIdle(chunk);
+            }
+        }
+        evictChunks();
+    }
+
+    @Override
+    public synchronized void close() {
+        reservation.close();
     }
 
     /** Records a chunk that a worker received from an earlier driver. One from a lost history is only dropped. */
     synchronized void addHolder(ChunkId id, int workerId, long bootId, boolean isPrimary) {
         if (!catalog.getLocalState().getLineage().includesRecord(id.getIncarnation(), id.getLogIndex())) {
-            lostHistoryIds.put(workerId, id);
+            removedIds.put(workerId, id);
             return;
         }
-        Position position =
-                new Position(id.getTableId(), id.getColumnIndex(), BlockMessages.fromMessage(id.getInterval()));
+        Position position = Position.of(id);
         Chunk chunk = chunks.get(position).stream()
                 .filter(candidate -> candidate.id.equals(id))
                 .findFirst()
@@ -74,31 +100,28 @@ public final class ChunkRegistry {
         if (isPrimary) {
             chunk.primaryWorkerId = workerId;
         }
+        if (chunk.useCount == 0) {
+            markAsIdle(chunk);
+        }
     }
 
-    /** Forgets the unused chunks whose rows have changed or whose table is gone, and returns their ids by holder. */
+    /** Forgets the unused chunks whose rows have changed or whose table is gone, and returns all forgotten ids by holder. */
     synchronized ListMultimap<Integer, ChunkId> removeOutdatedChunks() {
         Map<Long, Changes> changesByTable = Map.copyOf(Maps.transformValues(getCurrentTables(), Changes::new));
-        ListMultimap<Integer, ChunkId> removed = ArrayListMultimap.create(lostHistoryIds);
-        lostHistoryIds.clear();
-        chunks.entries().removeIf(entry -> {
-            Chunk chunk = entry.getValue();
+        List<Chunk> outdated = new ArrayList<>();
+        for (Chunk chunk : chunks.values()) {
             Changes changes = changesByTable.get(chunk.id.getTableId());
             if (changes != null && changes.isUnchanged(chunk.interval, chunk.validVersion)) {
                 // The change log is bounded, so each chunk keeps up with it.
                 chunk.validVersion = Math.max(chunk.validVersion, changes.table.version());
-                return false;
+            } else if (chunk.useCount == 0 && chunk.buildsByWorker.isEmpty()) {
+                outdated.add(chunk);
             }
-            if (chunk.useCount > 0 || !chunk.buildsByWorker.isEmpty()) {
-                return false;
-            }
-            if (chunk.primaryWorkerId != null) {
-                formerPrimaries.put(entry.getKey(), chunk.primaryWorkerId);
-            }
-            chunk.bootIdsByHolder.keySet().forEach(workerId -> removed.put(workerId, chunk.id));
-            return true;
-        });
-        formerPrimaries.keySet().removeIf(position -> !changesByTable.containsKey(position.tableId));
+        }
+        outdated.forEach(this::removeChunk);
+        evictChunks();
+        ListMultimap<Integer, ChunkId> removed = ArrayListMultimap.create(removedIds);
+        removedIds.clear();
         return removed;
     }
 
@@ -126,13 +149,39 @@ public final class ChunkRegistry {
     private Chunk addChunk(Position position, ChunkId id) {
         Chunk chunk = new Chunk(id);
         List<Chunk> versions = chunks.get(position);
-        chunk.primaryWorkerId =
-                versions.isEmpty() ? formerPrimaries.remove(position) : versions.getLast().primaryWorkerId;
+        chunk.primaryWorkerId = versions.isEmpty() ? null : versions.getLast().primaryWorkerId;
         versions.add(chunk);
         return chunk;
     }
 
-    private record Position(long tableId, int columnIndex, KeyRange interval) {}
+    private void markAsUsed(Chunk chunk) {
+        idleBytes -= Objects.requireNonNullElse(idleChunks.remove(chunk), 0L);
+    }
+
+    private void markAsIdle(Chunk chunk) {
+        markAsUsed(chunk);
+        long byteCount = chunk.estimateBytes();
+        idleChunks.put(chunk, byteCount);
+        idleBytes += byteCount;
+    }
+
+    private void evictChunks() {
+        while (idleBytes > maxIdleBytes || !reservation.tryResize(idleBytes)) {
+            removeChunk(idleChunks.firstEntry().getKey());
+        }
+    }
+
+    private void removeChunk(Chunk chunk) {
+        markAsUsed(chunk);
+        chunks.remove(Position.of(chunk.id), chunk);
+        chunk.bootIdsByHolder.keySet().forEach(workerId -> removedIds.put(workerId, chunk.id));
+    }
+
+    private record Position(long tableId, int columnIndex, KeyRange interval) {
+        static Position of(ChunkId id) {
+            return new Position(id.getTableId(), id.getColumnIndex(), BlockMessages.fromMessage(id.getInterval()));
+        }
+    }
 
     private record Changes(TableSnapshot table, Map<Long, KeyRangeSet> rangesByVersion) {
         Changes(TableSnapshot table) {

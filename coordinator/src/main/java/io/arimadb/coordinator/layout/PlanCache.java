@@ -3,13 +3,11 @@ package io.arimadb.coordinator.layout;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.arimadb.common.Blocking;
-import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.CountedInterval;
-import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
@@ -25,40 +23,47 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each table's latest plan, so that after a write only the changed intervals are counted again. Thread-safe. */
-final class PlanCache {
-    private static final int MAX_PLAN_COUNT = 1000;
+public final class PlanCache {
+    private static final int BYTES_PER_PLAN = 16 << 10;
+    private static final int BYTES_PER_INTERVAL = 64;
+    private static final long MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 32;
     private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
     private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
     private static final int PAGES_PER_BLOCK = 1024;
 
     private final ChunkCluster cluster;
-    private final LoadingCache<Long, Entry> entriesByTableId =
-            Caffeine.newBuilder().maximumSize(MAX_PLAN_COUNT).build(_ -> new Entry());
+    private final LoadingCache<Key, Entry> entries = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_BYTE_COUNT)
+            .<Key, Entry>weigher((_, entry) -> BYTES_PER_PLAN + BYTES_PER_INTERVAL * entry.plan.size())
+            .build(_ -> new Entry());
 
-    PlanCache(ChunkCluster cluster) {
+    public PlanCache(ChunkCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Returns the intervals of {@link ChunkPlanner} for the context's snapshot. */
-    List<CountedInterval> getPlan(SeriesContext context) {
-        int chunkRows = cluster.catalog().getLocalState().getChunkRows();
-        TableSnapshot snapshot = context.getSnapshot();
+    /** Returns the intervals of {@link ChunkPlanner} for {@code snapshot}, with at most {@code chunkRows} rows each. */
+    public List<CountedInterval> getPlan(TableSnapshot snapshot, String queueKey, int chunkRows) {
         Optional<KeyRange> keyExtent =
                 snapshot.getBlocks().stream().map(BlockEntry::keyRange).reduce(KeyRange::span);
-        long storedRowCount =
-                snapshot.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
+        long storedRowCount = snapshot.sumStoredRows();
         if (keyExtent.isEmpty()
                 || (storedRowCount <= chunkRows && snapshot.tombstones().isEmpty())) {
             return List.of(new CountedInterval(KeyRange.ALL, storedRowCount));
         }
-        Entry entry = entriesByTableId.get(snapshot.id());
+        Key key = new Key(snapshot.id(), chunkRows);
+        Entry entry = entries.get(key);
         Blocking.acquire(entry.lock, 1);
         try {
             KeyRangeSet changedKeys = getChangedKeys(entry.snapshot, snapshot);
             if (!changedKeys.isEmpty()) {
                 entry.plan = new ChunkPlanner(
-                                chunkRows, keyExtent.get(), storedRowCount, grids -> countKeys(context, grids))
+                                chunkRows,
+                                keyExtent.get(),
+                                storedRowCount,
+                                grids -> countKeys(snapshot, queueKey, grids))
                         .updatePlan(entry.plan, changedKeys);
+                entries.put(key, entry);
             }
             entry.snapshot = snapshot;
             return entry.plan;
@@ -76,16 +81,18 @@ final class PlanCache {
                 : planned.getRangesChangedSince(requested.version());
     }
 
-    private long[] countKeys(SeriesContext context, List<KeyGrid> grids) {
+    private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
-        List<BlockSource> sources = new BlockSources(
-                        cluster, context.getSnapshot(), new KeyRangeSet(intervals), cluster.getWorkers())
+        List<BlockSources.Selection> selections = new BlockSources(
+                        cluster, snapshot, new KeyRangeSet(intervals), cluster.getWorkers())
                 .splitBetweenReplicas();
-        List<CountKeysResponse> responses = TaskGroup.mapConcurrently(sources, source -> {
+        List<CountKeysResponse> responses = cluster.getScheduler().mapConcurrently(selections, selection -> {
+            BlockSource source = selection.sources().getFirst();
             CountKeysRequest request = CountKeysRequest.newBuilder()
-                    .setQueueKey(context.getQueueKey())
+                    .setQueueKey(queueKey)
                     .addAllGrids(grids)
                     .addAllBlocks(source.getBlocksList())
+                    .setTombstones(selection.tombstones())
                     .build();
             long pageCount = Math.min(intervals.size(), PAGES_PER_BLOCK)
                     * source.getBlocksList().stream()
@@ -102,6 +109,8 @@ final class PlanCache {
         }
         return rowCounts;
     }
+
+    private record Key(long tableId, int chunkRows) {}
 
     private static final class Entry {
         final Semaphore lock = new Semaphore(1, true);

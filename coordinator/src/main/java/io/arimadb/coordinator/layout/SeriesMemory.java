@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  */
 final class SeriesMemory implements AutoCloseable {
     /** A chunk's entry in the registry, its description and its elements in a sequence. */
-    private static final long HELD_BYTES_PER_CHUNK = 1024;
+    private static final long HELD_BYTES_PER_CHUNK = 3072;
 
     /** Smaller steps are bounded by the number of running fits, and must not queue behind large ones. */
     private static final long MIN_RESERVED_BYTES = 1 << 20;

@@ -4,7 +4,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
@@ -13,12 +12,9 @@ import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.chunk.SeriesPhase;
-import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
-import io.arimadb.rpc.WorkerDirectory;
-import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
@@ -39,16 +35,19 @@ public final class SeriesProvider implements SeriesSource {
     private final ChunkDispatcher dispatcher;
     private final ChunkMaintenance maintenance;
     private final PlanCache plans;
+    private final long epoch;
 
     /** Does not block. */
-    public SeriesProvider(
-            Catalog catalog, Membership membership, WorkerDirectory directory, MemoryBudget budget, long epoch) {
+    public SeriesProvider(ChunkCluster cluster, PlanCache plans, MemoryBudget budget, long epoch) {
+        this.cluster = cluster;
+        this.plans = plans;
+        this.epoch = epoch;
         this.budget = budget;
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
-        cluster = new ChunkCluster(catalog, membership, new ChunkClient(directory), epoch);
-        registry = new ChunkRegistry(catalog);
+
+        registry = new ChunkRegistry(cluster.catalog(), budget);
         dispatcher = new ChunkDispatcher(cluster, registry);
-        plans = new PlanCache(cluster);
+
         maintenance = new ChunkMaintenance(cluster, registry);
     }
 
@@ -68,6 +67,7 @@ public final class SeriesProvider implements SeriesSource {
     public void close() {
         maintenance.close();
         dispatcher.close();
+        registry.close();
         statistics.close();
     }
 
@@ -92,7 +92,7 @@ public final class SeriesProvider implements SeriesSource {
             return DistributedSeries.create(
                     assembler,
                     sequence -> {
-                        PassRunner runner = new PassRunner(dispatcher, context, sequence, cluster.epoch());
+                        PassRunner runner = new PassRunner(dispatcher, context, sequence, epoch);
                         return new DistributedSeries.Shared(
                                 runner, new PassBatcher(runner, passDuration), memory, workers.size());
                     },
@@ -110,11 +110,17 @@ public final class SeriesProvider implements SeriesSource {
 
         KeyRange selectedKeys = new KeyRange(
                 request.rowOptions().firstKey(), request.rowOptions().lastKey());
-        List<CountedInterval> intervals =
-                cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> plans.getPlan(context)).stream()
-                        .filter(interval ->
-                                interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
-                        .toList();
+        List<CountedInterval> intervals = cluster
+                .getScheduler()
+                .callWithRetries(
+                        context.getRetryPolicy(),
+                        () -> plans.getPlan(
+                                context.getSnapshot(),
+                                context.getQueueKey(),
+                                cluster.catalog().getLocalState().getChunkRows()))
+                .stream()
+                .filter(interval -> interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
+                .toList();
         for (CountedInterval interval : intervals) {
             if (interval.rowCount() > ChunkLimits.MAX_ROW_COUNT) {
                 String time = request.snapshot()

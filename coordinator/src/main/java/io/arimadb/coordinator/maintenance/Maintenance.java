@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
+import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.BlockPlacement;
@@ -14,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Repair, garbage collection and compaction. They run on the leader, and keep no state that must outlive an epoch. */
 public final class Maintenance implements Catalog.LeaderService {
@@ -22,6 +26,8 @@ public final class Maintenance implements Catalog.LeaderService {
 
     private final MaintenanceContext context;
     private final BlockPlacement placement;
+    private final PlanCache plans;
+    private volatile @Nullable TableCompactor compactor;
     private final Supplier<List<CoordinatorRow>> coordinators;
 
     public Maintenance(
@@ -38,6 +44,12 @@ public final class Maintenance implements Catalog.LeaderService {
         });
         this.placement = placement;
         this.coordinators = coordinators;
+        plans = new PlanCache(context.getChunkCluster());
+    }
+
+    /** Returns the plans that clustering and searches share. */
+    public PlanCache getPlans() {
+        return plans;
     }
 
     /** Returns the health of each table, in order of name. It lists the blocks of all live workers, on any coordinator. */
@@ -56,9 +68,10 @@ public final class Maintenance implements Catalog.LeaderService {
      * next round should follow soon.
      */
     public ImmutableMap<String, BooleanSupplier> createRounds(long epoch) {
+        compactor = new TableCompactor(context, placement, plans, epoch);
         return ImmutableMap.of(
                 "replica management", new ReplicaManager(context, epoch)::runRound,
-                "compaction", new TableCompactor(context, placement, epoch)::runRound,
+                "compaction", compactor::runRound,
                 "transaction cleanup", new OrphanedTransactions(context, coordinators, epoch)::runRound);
     }
 
@@ -67,7 +80,11 @@ public final class Maintenance implements Catalog.LeaderService {
         List<BackgroundLoop> loops = createRounds(epoch).entrySet().stream()
                 .map(round -> startRounds(round.getKey(), round.getValue()))
                 .toList();
-        return () -> loops.forEach(BackgroundLoop::stop);
+        TableCompactor started = requireNonNull(compactor);
+        return () -> {
+            loops.forEach(BackgroundLoop::stop);
+            started.close();
+        };
     }
 
     private static BackgroundLoop startRounds(String name, BooleanSupplier round) {

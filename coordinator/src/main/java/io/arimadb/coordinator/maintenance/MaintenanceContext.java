@@ -1,16 +1,23 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /** The services that all maintenance tasks use. */
 record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirectory directory, Ticker ticker) {
@@ -24,13 +31,31 @@ record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirector
     }
 
     /** Begins a transaction, and commits it with the command that {@code body} returns. Any failure aborts it. */
-    void runTransaction(long epoch, LongFunction<CatalogCommand> body) {
-        long transactionId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction());
+    void runTransaction(long epoch, CatalogCommand beginCommand, LongFunction<CatalogCommand> body) {
+        long transactionId = LoggedTransactions.begin(catalog, beginCommand);
         try {
             catalog.executeAsLeader(epoch, body.apply(transactionId));
         } catch (RuntimeException e) {
             LoggedTransactions.abortInBackground(catalog, transactionId);
             throw e;
         }
+    }
+
+    ChunkCluster getChunkCluster() {
+        return new ChunkCluster(catalog, membership, new ChunkClient(directory));
+    }
+
+    List<WorkerStatus> listWritableWorkers() {
+        return membership.getWorkers().stream().filter(WorkerStatus::isWritable).toList();
+    }
+
+    /** Returns a test of whether a block that is written from now on still has all its replicas. */
+    Predicate<WrittenBlock> watchReplicas() {
+        Map<Integer, WorkerStatus> earlier = Maps.uniqueIndex(membership.getWorkers(), WorkerStatus::id);
+        return block -> block.getReplicaWorkerIdsList().stream()
+                .allMatch(workerId -> membership
+                        .getStatus(workerId)
+                        .filter(worker -> worker.hasKeptBlocksSince(earlier.get(workerId)))
+                        .isPresent());
     }
 }

@@ -2,7 +2,6 @@ package io.arimadb.coordinator.maintenance;
 
 import io.arimadb.coordinator.catalog.ReplicaChange;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
@@ -49,10 +48,8 @@ final class RepairPlanner {
                     && view.hasInventory(worker.id())
                     && !scheduler.getHealth().isPenalized(worker.id())) {
                 writableIds.add(worker.id());
-                double budgetBytes = worker.segments().stream()
-                        .mapToDouble(SegmentUsage::getDiskBudgetBytes)
-                        .sum();
-                if (worker.getFreeDiskBytes() >= MIN_FREE_DISK_FRACTION * budgetBytes) {
+
+                if (worker.getFreeDiskBytes() >= MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes()) {
                     idsWithFreeDisk.add(worker.id());
                 }
             }

@@ -108,7 +108,7 @@ final class ReplicaRepairer {
             tracker.requestListings(change.addedWorkerIds());
             tracker.requestListings(change.removedWorkerIds());
         }
-        context.runTransaction(epoch, transactionId -> {
+        context.runTransaction(epoch, CatalogCommands.beginTransaction(), transactionId -> {
             unresolvedTransactionId = OptionalLong.of(transactionId);
             return CatalogCommands.changeReplicas(transactionId, changes);
         });

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.membership;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.SegmentUsage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's registration and its latest heartbeat. Before the first heartbeat, the numbers are 0 and {@code segments}
@@ -35,5 +36,14 @@ public record WorkerStatus(
     /** Returns whether new data may be placed on this worker. */
     public boolean isWritable() {
         return live && !draining;
+    }
+
+    public long getDiskBudgetBytes() {
+        return segments.stream().mapToLong(SegmentUsage::getDiskBudgetBytes).sum();
+    }
+
+    /** Returns whether the worker is live and certainly has every block that it stored at or after {@code earlier}. */
+    public boolean hasKeptBlocksSince(@Nullable WorkerStatus earlier) {
+        return live && earlier != null && earlier.bootId == bootId && earlier.lostBlockCount == lostBlockCount;
     }
 }

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,20 @@ public final class BlockPlacement {
 
     /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. */
     public BlockTarget chooseTarget(String tableName, BlockId id) {
+        return createTarget(id, List.of(), cursors.getUnchecked(tableName)::getAndIncrement);
+    }
+
+    /** As {@link #chooseTarget(String, BlockId)}, starting with those of {@code workerIds} that take writes. */
+    public BlockTarget chooseTarget(BlockId id, List<Integer> workerIds) {
+        return createTarget(id, workerIds, () -> id.transactionId() + id.sequence());
+    }
+
+    /** Returns whether the worker is live, has disk space, and was not recently a straggler. */
+    public boolean isPreferred(int workerId) {
+        return membership.getStatus(workerId).filter(this::isPreferred).isPresent();
+    }
+
+    private BlockTarget createTarget(BlockId id, List<Integer> firstIds, LongSupplier cursor) {
         int replicaCount = catalog.getLocalState().getReplicationFactor();
         List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
         workers.removeIf(WorkerStatus::draining);
@@ -60,14 +75,22 @@ public final class BlockPlacement {
                     "cannot write: the replication factor is %s, and only %s workers are available"
                             .formatted(replicaCount, liveCount));
         }
-        rotateToGroup(workers, chooseFirstIndex(tableName, workers), replicaCount);
+        List<WorkerStatus> firstWorkers = firstIds.stream()
+                .flatMap(workerId -> workers.stream().filter(worker -> worker.id() == workerId && worker.live()))
+                .toList();
+        rotateToGroup(
+                workers,
+                firstWorkers.isEmpty()
+                        ? chooseFirstIndex(cursor.getAsLong(), workers)
+                        : workers.indexOf(firstWorkers.getFirst()),
+                replicaCount);
         Map<Boolean, List<WorkerStatus>> byPreference =
                 workers.stream().filter(WorkerStatus::live).collect(Collectors.partitioningBy(this::isPreferred));
-        List<Integer> workerIds = Stream.of(true, false)
-                .map(byPreference::get)
+        List<Integer> workerIds = Stream.of(firstWorkers, byPreference.get(true), byPreference.get(false))
                 .flatMap(List::stream)
-                .limit((long) replicaCount + SPARE_COUNT)
                 .map(WorkerStatus::id)
+                .distinct()
+                .limit((long) replicaCount + SPARE_COUNT)
                 .toList();
         return BlockTarget.newBuilder()
                 .setId(BlockMessages.toMessage(id))
@@ -77,8 +100,7 @@ public final class BlockPlacement {
     }
 
     /** Cycles through the preferred workers only, so that the share of a dead group does not all go to the next one. */
-    private int chooseFirstIndex(String tableName, List<WorkerStatus> workers) {
-        long position = cursors.getUnchecked(tableName).getAndIncrement();
+    private int chooseFirstIndex(long position, List<WorkerStatus> workers) {
         int[] indexes = IntStream.range(0, workers.size())
                 .filter(index -> isPreferred(workers.get(index)))
                 .toArray();

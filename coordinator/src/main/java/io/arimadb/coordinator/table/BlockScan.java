@@ -9,6 +9,7 @@ import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.RowBatchCodec;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,8 @@ final class BlockScan {
         this.reader = reader;
         this.block = block;
         request = ScanBlockRequest.newBuilder()
-                .setBlock(reader.toVisibleBlock(block))
+                .setBlock(block.toVisibleBlock())
+                .setTombstones(reader.selectTombstones(List.of(block)))
                 .addAllColumnIndexes(scan.columnIndexes())
                 .setRange(BlockMessages.toMessage(reader.getRange()))
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);

@@ -74,13 +74,8 @@ final class ReplicaVerifier {
     }
 
     private boolean isUnchanged(int workerId, Map<Integer, WorkerStatus> statuses) {
-        WorkerStatus verified = verifiedStatuses.get(workerId);
         WorkerStatus current = statuses.get(workerId);
-        return verified != null
-                && current != null
-                && current.live()
-                && verified.bootId() == current.bootId()
-                && verified.lostBlockCount() == current.lostBlockCount();
+        return current != null && current.hasKeptBlocksSince(verifiedStatuses.get(workerId));
     }
 
     private TableStatement restoreReplicas(TableStatement statement, Set<Integer> suspectIds) {

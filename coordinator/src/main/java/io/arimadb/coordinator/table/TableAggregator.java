@@ -29,14 +29,17 @@ import java.util.stream.IntStream;
 /** Has the workers aggregate each block, and combines their results. */
 final class TableAggregator {
     private static final int BLOCKS_PER_REQUEST = 8;
-    private static final int TARGET_RANGES_PER_REQUEST = 16_384;
+
+    /** Requests grow with their tombstones, so that all of them together do not carry blocks times tombstones. */
+    private static final int TOMBSTONES_PER_BLOCK = 256;
+
     private static final int REQUESTS_PER_WORKER = 2;
 
     private TableAggregator() {}
 
     /** Aggregates {@code readBlocks}, which come from {@link TableReader#listBlocks}. */
     static Aggregates aggregateRows(TableReader reader, List<BlockEntry> readBlocks, List<Integer> columnIndexes) {
-        int groupSize = Math.clamp(TARGET_RANGES_PER_REQUEST / reader.getMaxHiddenRangeCount(), 1, BLOCKS_PER_REQUEST);
+        int groupSize = Math.max(BLOCKS_PER_REQUEST, reader.getHiddenRangeCount() / TOMBSTONES_PER_BLOCK);
         List<List<BlockEntry>> groups = new ArrayList<>();
         Multimaps.asMap(Multimaps.index(readBlocks, block -> Set.copyOf(reader.getReplicas(block))))
                 .forEach((_, blocks) -> groups.addAll(Lists.partition(blocks, groupSize)));
@@ -89,7 +92,8 @@ final class TableAggregator {
             List<BlockEntry> blocks,
             List<Integer> columnIndexes) {
         AggregateBlocksResponse response = stub.aggregateBlocks(AggregateBlocksRequest.newBuilder()
-                .addAllBlocks(Lists.transform(blocks, reader::toVisibleBlock))
+                .addAllBlocks(Lists.transform(blocks, BlockEntry::toVisibleBlock))
+                .setTombstones(reader.selectTombstones(blocks))
                 .addAllColumnIndexes(columnIndexes)
                 .setRange(BlockMessages.toMessage(reader.getRange()))
                 .build());

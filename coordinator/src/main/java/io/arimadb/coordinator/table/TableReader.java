@@ -1,20 +1,19 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.catalog.Tombstone;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
-import io.arimadb.rpc.proto.VisibleBlock;
+import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import java.util.ArrayList;
+import io.arimadb.storage.Tombstone;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Reads some keys of a snapshot's blocks. Thread-safe. */
@@ -24,8 +23,8 @@ final class TableReader {
     private final KeyRange range;
     private final BlockClient client;
     private final Function<BlockId, List<Integer>> replicaFinder;
-    /** All blocks of a shuffled table have the same tombstones, and so share one list of messages. */
-    private final Map<KeyRangeSet, VisibleBlock> messagesByHiddenKeys = new ConcurrentHashMap<>();
+    /** The table, with the keys that are not to be read deleted from every block. */
+    private final TableSnapshot masked;
 
     /**
      * Creates a reader of {@code keys}, which must not be empty.
@@ -39,6 +38,11 @@ final class TableReader {
         this.range = keys.ranges().getFirst().span(keys.ranges().getLast());
         this.client = client;
         this.replicaFinder = replicaFinder;
+        masked = table.withManifest(
+                table.blocksById(),
+                table.tombstones()
+                        .select(keys, CommitOrder.FIRST)
+                        .plus(Lists.transform(keys.subtractFrom(range), gap -> new Tombstone(gap, CommitOrder.LAST))));
     }
 
     TableSnapshot getTable() {
@@ -58,33 +62,28 @@ final class TableReader {
         return replicaFinder.apply(block.id());
     }
 
-    /** Returns an upper bound of the number of ranges in a result of {@link #toVisibleBlock}. */
-    int getMaxHiddenRangeCount() {
-        return table.tombstones().size() + keys.ranges().size();
+    /** Returns the number of ranges that are deleted or not to be read. */
+    int getHiddenRangeCount() {
+        return masked.tombstones().size();
     }
 
     /** Returns the blocks that can hold a visible row, in order of id. A lost block thus stops no read once deleted. */
     List<BlockEntry> listBlocks() {
         return table.getBlocks().stream()
-                .filter(block ->
-                        keys.overlaps(block.keyRange()) && !getHiddenKeys(block).encloses(clipRange(block)))
+                .filter(block -> keys.overlaps(block.keyRange())
+                        && !masked.tombstones().deletesAll(clipRange(block), block.commitOrder()))
                 .toList();
     }
 
     /** Returns whether every row of {@code block} is read. */
     boolean readsAllRows(BlockEntry block) {
-        return keys.encloses(block.keyRange()) && getHiddenKeys(block).isEmpty();
+        return keys.encloses(block.keyRange())
+                && !masked.tombstones().deletesAny(block.keyRange(), block.commitOrder());
     }
 
-    /** Returns a block of {@link #listBlocks} as workers take it, together with {@link #getRange}. */
-    VisibleBlock toVisibleBlock(BlockEntry block) {
-        return messagesByHiddenKeys
-                .computeIfAbsent(
-                        getHiddenKeys(block), hiddenKeys -> BlockMessages.toVisibleBlock(block.id(), hiddenKeys))
-                .toBuilder()
-                .setTransactionId(block.id().transactionId())
-                .setSequence(block.id().sequence())
-                .build();
+    /** Returns what hides, within {@link #getRange}, the rows of {@code blocks} that are deleted or not to be read. */
+    TombstonesMessage selectTombstones(List<BlockEntry> blocks) {
+        return BlockMessages.toMessage(masked.selectTombstones(blocks, KeyRangeSet.of(range)));
     }
 
     /** A failure names the block's keys, which its owner needs in order to delete and reload a lost range. */
@@ -107,18 +106,6 @@ final class TableReader {
                                     e.getMessage()),
                     e);
         }
-    }
-
-    /** Returns the keys of the block within the range that are deleted or not to be read. */
-    private KeyRangeSet getHiddenKeys(BlockEntry block) {
-        KeyRange part = clipRange(block);
-        List<KeyRange> hidden = new ArrayList<>(keys.subtractFrom(part));
-        for (Tombstone tombstone : table.tombstones()) {
-            if (tombstone.range().overlaps(part) && tombstone.appliesTo(block)) {
-                hidden.add(tombstone.range());
-            }
-        }
-        return new KeyRangeSet(hidden);
     }
 
     private KeyRange clipRange(BlockEntry block) {

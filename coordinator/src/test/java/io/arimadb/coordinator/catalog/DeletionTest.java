@@ -3,7 +3,6 @@ package io.arimadb.coordinator.catalog;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -38,8 +37,10 @@ class DeletionTest {
                         .toArray(TableStatement[]::new));
 
         TableSnapshot after = catalog.read().getTable("load");
-        assertThat(after.tombstones()).hasSize(200_000);
-        assertThat(after.getDeletedRanges(after.blocksById().lastEntry().getValue())
+        assertThat(after.tombstones().size()).isEqualTo(200_000);
+        BlockEntry lastBlock = after.blocksById().lastEntry().getValue();
+        assertThat(after.tombstones()
+                        .getDeletedKeys(lastBlock.keyRange(), lastBlock.commitOrder())
                         .ranges())
                 .hasSize(100);
     }
@@ -71,10 +72,10 @@ class DeletionTest {
 
             TableSnapshot table = catalog.read().getTable("load");
             assertThat(table.blocksById().keySet()).containsExactlyInAnyOrderElementsOf(expectedBlocks.keySet());
-            assertThat(table.tombstones())
-                    .allMatch(tombstone -> table.getBlocks().stream().anyMatch(tombstone::appliesTo));
-            assertThat(Lists.transform(table.tombstones(), Tombstone::commitOrder))
-                    .isSorted();
+            assertThat(table.tombstones().asList())
+                    .allMatch(tombstone -> table.getBlocks().stream()
+                            .anyMatch(block -> tombstone.range().overlaps(block.keyRange())
+                                    && tombstone.commitOrder().isAfter(block.commitOrder())));
         }
     }
 }

@@ -17,10 +17,13 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
 
     /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}. */
     public InMemoryCatalog(int replicationFactor) {
+        this(replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+    }
+
+    public InMemoryCatalog(int replicationFactor, int chunkRows) {
         super(0);
         startSession();
-        execute(CatalogCommands.createCluster(
-                "test-cluster", replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS, "verifier"));
+        execute(CatalogCommands.createCluster("test-cluster", replicationFactor, chunkRows, "verifier"));
     }
 
     /** Simulates a failover: ends the epoch and restarts the leader services. */

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -9,6 +10,7 @@ import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -30,7 +32,7 @@ import net.jqwik.api.Property;
 
 /** Runs random transactions, overlapping compactions and searches, and compares each snapshot with a plain set of rows. */
 class ManifestHistoryTest {
-    @Property(seed = "1", tries = 50)
+    @Property(seed = "1", tries = 300)
     void snapshotsShowExactlyTheCommittedRows(@ForAll long seed) {
         History history = new History(new Random(seed));
         for (int step = 0; step < 60; step++) {
@@ -54,8 +56,14 @@ class ManifestHistoryTest {
         private final List<TableSnapshot> snapshots = new ArrayList<>();
         private final Random random;
 
+        /** False for the compactions of format versions 1 and 2. */
+        private final boolean usesCompactionTransactions;
+
+        private final List<CatalogCommand> compactionCommits = new ArrayList<>();
+
         History(Random random) {
             this.random = random;
+            usesCompactionTransactions = random.nextBoolean();
             fixture.createTable(ADMINISTRATOR, "load");
             catalog.execute(CatalogCommands.registerWorker(new NodeAddress("worker", 1), "disk"));
         }
@@ -67,7 +75,13 @@ class ManifestHistoryTest {
                 case 0 ->
                     expectedRowsBySearch.put(fixture.submitSearch(ADMINISTRATOR, "load"), Set.copyOf(expectedRows));
                 case 1 -> releaseBlocks();
-                case 2, 3 -> compactBlocks(snapshots.get(random.nextInt(Math.min(4, snapshots.size()))));
+                case 2, 3 -> {
+                    if (usesCompactionTransactions) {
+                        advanceCompaction();
+                    } else {
+                        compactBlocks(snapshots.get(random.nextInt(Math.min(4, snapshots.size()))));
+                    }
+                }
                 default ->
                     fixture.commitStatements(
                             ADMINISTRATOR,
@@ -117,15 +131,54 @@ class ManifestHistoryTest {
         }
 
         private void compactBlocks(TableSnapshot base) {
-            List<BlockEntry> inputs =
-                    base.getBlocks().stream().filter(_ -> random.nextBoolean()).toList();
-            List<WrittenBlock> outputs = writeRows(readRows(base, inputs));
             try {
-                catalog.execute(CatalogCommands.replaceBlocks(
-                        fixture.beginTransaction(), base, Lists.transform(inputs, BlockEntry::id), outputs));
+                catalog.execute(replaceBlocks(fixture.beginTransaction(), base));
             } catch (ArimadbException e) {
                 assertThat(e).hasMessageContaining("removed during its compaction");
             }
+        }
+
+        /** Begins a compaction of random blocks or ranges, or commits one that a later one may have closed. */
+        private void advanceCompaction() {
+            if (compactionCommits.isEmpty() || random.nextInt(4) == 0) {
+                long transactionId = catalog.execute(CatalogCommands.beginCompaction(
+                        catalog.read().getTable("load").id()));
+                TableSnapshot base = catalog.read().getTable("load");
+                compactionCommits.add(
+                        random.nextBoolean() ? replaceRanges(transactionId, base) : replaceBlocks(transactionId, base));
+            } else {
+                CatalogCommand commit = compactionCommits.remove(random.nextInt(compactionCommits.size()));
+                boolean isOpen = catalog.read()
+                        .isTransactionOpen(commit.getReplaceBlocks().getTransactionId());
+                assertThat(catchThrowable(() -> catalog.execute(commit)) == null)
+                        .isEqualTo(isOpen);
+            }
+        }
+
+        private CatalogCommand replaceRanges(long transactionId, TableSnapshot base) {
+            List<KeyRange> ranges = LongStream.range(0, 7)
+                    .filter(_ -> random.nextInt(4) > 0)
+                    .mapToObj(index -> new KeyRange(8 * index, 8 * index + 7))
+                    .toList();
+            List<Row> rows = readRows(base, base.getBlocks());
+            return CatalogCommands.replaceRanges(
+                    transactionId,
+                    base,
+                    new KeyRangeSet(ranges),
+                    ranges.stream()
+                            .flatMap(range ->
+                                    writeRows(rows.stream()
+                                                    .filter(row -> range.contains(row.key()))
+                                                    .toList())
+                                            .stream())
+                            .toList());
+        }
+
+        private CatalogCommand replaceBlocks(long transactionId, TableSnapshot base) {
+            List<BlockEntry> inputs =
+                    base.getBlocks().stream().filter(_ -> random.nextBoolean()).toList();
+            return CatalogCommands.replaceBlocks(
+                    transactionId, base, Lists.transform(inputs, BlockEntry::id), writeRows(readRows(base, inputs)));
         }
 
         private List<WrittenBlock> writeRows(List<Row> rows) {
@@ -141,7 +194,8 @@ class ManifestHistoryTest {
         private List<Row> readRows(TableSnapshot table, Collection<BlockEntry> blocks) {
             return blocks.stream()
                     .flatMap(block -> rowsByBlock.get(block.id()).stream()
-                            .filter(row -> !table.getDeletedRanges(block).contains(row.key())))
+                            .filter(row -> !table.tombstones()
+                                    .deletesAll(new KeyRange(row.key(), row.key()), block.commitOrder())))
                     .toList();
         }
     }

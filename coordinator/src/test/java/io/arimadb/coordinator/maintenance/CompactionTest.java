@@ -21,11 +21,11 @@ class CompactionTest extends MaintenanceTestBase {
         startCluster(4, 2);
         List<Long> expectedKeys = new ArrayList<>();
         CompletableFuture<Void> writes = CompletableFuture.runAsync(() -> writeRandomCorrections(expectedKeys));
-        InProcessCluster.waitUntil(() -> !compactor.runRound() && writes.isDone());
+        InProcessCluster.waitUntil(() -> !compactor.compactTable(getTable()) && writes.isDone());
         writes.join();
         long version = getTable().version();
 
-        runRoundsUntil(() -> !compactor.runRound()
+        runRoundsUntil(() -> !compactor.compactTable(getTable())
                 && countFiles(4) == 2 * getTable().getBlocks().size());
 
         assertThat(getTable().getBlocks()).hasSizeLessThan(20);
@@ -41,12 +41,13 @@ class CompactionTest extends MaintenanceTestBase {
             transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(100, 147)));
             writeKeys(transaction, 100, 147);
         });
-        assertThat(compactor.runRound()).isFalse();
+        assertThat(compactor.compactTable(getTable())).isFalse();
 
         commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(3, 199_999))));
-        runRoundsUntil(() -> !compactor.runRound() && !cluster.listBlocks(1).contains(blockId));
+        runRoundsUntil(() ->
+                !compactor.compactTable(getTable()) && !cluster.listBlocks(1).contains(blockId));
 
-        assertThat(getTable().tombstones()).isEmpty();
+        assertThat(getTable().tombstones().asList()).isEmpty();
         assertKeys(List.of(1L, 2L, 200_000L));
     }
 
@@ -57,7 +58,7 @@ class CompactionTest extends MaintenanceTestBase {
         commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(1, 2))));
         commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(3, 4))));
 
-        assertThat(compactor.runRound()).isTrue();
+        assertThat(compactor.compactTable(getTable())).isTrue();
         assertThat(getTable().getBlocks()).isEmpty();
     }
 

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -46,7 +49,11 @@ abstract class MaintenanceTestBase {
     TableCompactor compactor;
 
     void startCluster(int workerCount, int replicationFactor) throws IOException {
-        cluster = new InProcessCluster(directory, workerCount, replicationFactor);
+        startCluster(workerCount, replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+    }
+
+    void startCluster(int workerCount, int replicationFactor, int chunkRows) throws IOException {
+        cluster = new InProcessCluster(directory, workerCount, new InMemoryCatalog(replicationFactor, chunkRows));
         context = new MaintenanceContext(cluster.catalog, cluster.membership, cluster.client.directory(), new Ticker() {
             @Override
             public long read() {
@@ -54,7 +61,7 @@ abstract class MaintenanceTestBase {
             }
         });
         manager = new ReplicaManager(context, 1);
-        compactor = new TableCompactor(context, cluster.placement, 1);
+        compactor = new TableCompactor(context, cluster.placement, new PlanCache(context.getChunkCluster()), 1);
         commit(transaction ->
                 transaction.createTable(TABLE, new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0)));
     }
@@ -92,8 +99,12 @@ abstract class MaintenanceTestBase {
 
     /** Appends one row for each key, and waits until the rows are on the workers. */
     static void writeKeys(Transaction transaction, long firstKey, long lastKey) {
+        writeKeys(transaction, LongStream.rangeClosed(firstKey, lastKey));
+    }
+
+    static void writeKeys(Transaction transaction, LongStream keyStream) {
         ColumnVector keys = new ColumnVector(ColumnType.BIGINT);
-        LongStream.rangeClosed(firstKey, lastKey).forEach(keys::appendLong);
+        keyStream.forEach(keys::appendLong);
         transaction.append(TABLE, new RowBatch(List.of(keys), keys.size()));
         transaction.openView().close();
     }

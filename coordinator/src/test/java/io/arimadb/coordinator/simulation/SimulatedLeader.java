@@ -2,6 +2,7 @@ package io.arimadb.coordinator.simulation;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.ChunkMaintenance;
@@ -29,9 +30,8 @@ final class SimulatedLeader {
     SimulatedLeader(SimulatedCluster cluster, int treeMergeWorkerCount) {
         this.cluster = cluster;
         epoch = cluster.catalog.getEpoch();
-        ChunkCluster chunkCluster =
-                new ChunkCluster(cluster.catalog, cluster, new ChunkClient(cluster.directory), epoch);
-        registry = new ChunkRegistry(cluster.catalog);
+        ChunkCluster chunkCluster = new ChunkCluster(cluster.catalog, cluster, new ChunkClient(cluster.directory));
+        registry = new ChunkRegistry(cluster.catalog, new MemoryBudget(1L << 30));
         dispatcher = new ChunkDispatcher(chunkCluster, registry, treeMergeWorkerCount);
         chunkMaintenance = new ChunkMaintenance(chunkCluster, registry);
     }

@@ -55,8 +55,12 @@ public final class InProcessCluster implements AutoCloseable {
     private final Map<Integer, Worker> runningWorkers = new HashMap<>();
 
     public InProcessCluster(Path directory, int workerCount, int replicationFactor) throws IOException {
+        this(directory, workerCount, new InMemoryCatalog(replicationFactor));
+    }
+
+    public InProcessCluster(Path directory, int workerCount, InMemoryCatalog catalog) throws IOException {
         this.directory = directory;
-        catalog = new InMemoryCatalog(replicationFactor);
+        this.catalog = catalog;
         membership = new HeartbeatMembership(catalog);
         client = new BlockClient(new WorkerDirectory(channels), membership);
         placement = new BlockPlacement(catalog, membership, client.getScheduler());

@@ -2,12 +2,22 @@ package io.arimadb.rpc.block;
 
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
+import io.arimadb.rpc.proto.CommitOrderMessage;
 import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
+import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.rpc.proto.VisibleBlock;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
+import io.arimadb.storage.block.Block;
+import io.arimadb.storage.block.EncodedBlock;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Converts between storage types and their messages. */
 public final class BlockMessages {
@@ -48,22 +58,68 @@ public final class BlockMessages {
                 SeriesSpec.Shape.valueOf(message.getShape().name()));
     }
 
-    public static VisibleBlock toVisibleBlock(BlockId id, KeyRangeSet deletedKeys) {
-        VisibleBlock.Builder block =
-                VisibleBlock.newBuilder().setTransactionId(id.transactionId()).setSequence(id.sequence());
-        deletedKeys.ranges().forEach(range -> block.addDeletedRanges(toMessage(range)));
-        return block.build();
+    public static CommitOrderMessage toMessage(CommitOrder order) {
+        return CommitOrderMessage.newBuilder()
+                .setVersion(order.version())
+                .setSequence(order.sequence())
+                .build();
+    }
+
+    public static CommitOrder fromMessage(CommitOrderMessage message) {
+        return new CommitOrder(message.getVersion(), message.getSequence());
+    }
+
+    public static TombstonesMessage toMessage(Tombstones tombstones) {
+        TombstonesMessage.Builder message = TombstonesMessage.newBuilder();
+        long previousKey = 0;
+        for (Tombstone tombstone : tombstones.asList()) {
+            KeyRange range = tombstone.range();
+            message.addKeySteps(range.firstKey() - previousKey)
+                    .addKeySteps(range.lastKey() - range.firstKey())
+                    .addVersions(tombstone.commitOrder().version())
+                    .addSequences(tombstone.commitOrder().sequence());
+            previousKey = range.lastKey();
+        }
+        return message.build();
+    }
+
+    public static Tombstones fromMessage(TombstonesMessage message) {
+        List<Tombstone> tombstones = new ArrayList<>(message.getVersionsCount());
+        long lastKey = 0;
+        for (int index = 0; index < message.getVersionsCount(); index++) {
+            long firstKey = lastKey + message.getKeySteps(2 * index);
+            lastKey = firstKey + message.getKeySteps(2 * index + 1);
+            tombstones.add(new Tombstone(
+                    new KeyRange(firstKey, lastKey),
+                    new CommitOrder(message.getVersions(index), message.getSequences(index))));
+        }
+        return Tombstones.of(tombstones);
+    }
+
+    public static VisibleBlock toVisibleBlock(BlockId id, CommitOrder order) {
+        return VisibleBlock.newBuilder()
+                .setTransactionId(id.transactionId())
+                .setSequence(id.sequence())
+                .setCommitOrder(toMessage(order))
+                .build();
     }
 
     public static BlockId getBlockId(VisibleBlock block) {
         return new BlockId(block.getTransactionId(), block.getSequence());
     }
 
-    public static KeyRangeSet getDeletedRanges(VisibleBlock block) {
-        return block.getDeletedRangesCount() == 0
-                ? KeyRangeSet.EMPTY
-                : new KeyRangeSet(block.getDeletedRangesList().stream()
-                        .map(BlockMessages::fromMessage)
-                        .toList());
+    /** Returns the keys that {@code tombstones} delete from {@code block}, which {@code message} names. */
+    public static KeyRangeSet getDeletedKeys(Block block, VisibleBlock message, Tombstones tombstones) {
+        return tombstones.getDeletedKeys(block.getKeyRange(), fromMessage(message.getCommitOrder()));
+    }
+
+    public static WrittenBlock toWrittenBlock(EncodedBlock block, List<Integer> replicaWorkerIds) {
+        return WrittenBlock.newBuilder()
+                .setId(toMessage(block.id()))
+                .setRowCount(block.rowCount())
+                .setByteCount(block.bytes().length)
+                .setKeyRange(toMessage(block.keyRange()))
+                .addAllReplicaWorkerIds(replicaWorkerIds)
+                .build();
     }
 }

@@ -8,6 +8,7 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.QuorumJob;
 import io.arimadb.rpc.scheduler.RetryPolicy;
@@ -17,6 +18,7 @@ import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -47,46 +49,53 @@ public final class BlockWriter {
      * @throws ArimadbException if the spares run out; its code is {@code DISK_FULL} if any worker reported that
      */
     public WrittenBlock write(EncodedBlock block, BlockTarget target) {
-        List<Integer> candidates = Stream.concat(
-                        target.getReplicaWorkerIdsList().stream(), target.getSpareWorkerIdsList().stream())
-                .distinct()
-                .toList();
         BlockData data = BlockData.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(block.bytes()))
                 .build();
-        List<Integer> acknowledged = writeReplicas(data, candidates, target.getReplicaWorkerIdsCount());
-        return WrittenBlock.newBuilder()
-                .setId(BlockMessages.toMessage(block.id()))
-                .setRowCount(block.rowCount())
-                .setByteCount(block.bytes().length)
-                .setKeyRange(BlockMessages.toMessage(block.keyRange()))
-                .addAllReplicaWorkerIds(
-                        candidates.stream().filter(acknowledged::contains).toList())
-                .build();
+        return BlockMessages.toWrittenBlock(block, writeReplicas(target, List.of(), stub -> stub.writeBlock(data)));
     }
 
-    private List<Integer> writeReplicas(BlockData data, List<Integer> candidates, int replicaCount) {
+    /** As {@link #write} for a block that is durable on its listed replicas, from which the others copy it. */
+    public WrittenBlock addReplicas(WrittenBlock block, BlockTarget target) {
+        List<Integer> holderIds = block.getReplicaWorkerIdsList();
+        CopyBlockRequest request = CopyBlockRequest.newBuilder()
+                .setId(block.getId())
+                .addAllSourceWorkerIds(holderIds)
+                .build();
+        return holderIds.size() >= target.getReplicaWorkerIdsCount()
+                ? block
+                : block.toBuilder()
+                        .addAllReplicaWorkerIds(writeReplicas(target, holderIds, stub -> stub.copyBlock(request)))
+                        .build();
+    }
+
+    /** Returns the workers besides {@code holderIds} that acknowledged {@code method}, in the order of {@code target}. */
+    private List<Integer> writeReplicas(
+            BlockTarget target, List<Integer> holderIds, Consumer<BlockServiceGrpc.BlockServiceBlockingStub> method) {
+        List<Integer> candidates = Stream.concat(
+                        target.getReplicaWorkerIdsList().stream(), target.getSpareWorkerIdsList().stream())
+                .distinct()
+                .filter(workerId -> !holderIds.contains(workerId))
+                .toList();
+        int replicaCount = target.getReplicaWorkerIdsCount();
         Scheduler scheduler = workers.getScheduler();
         try {
             QuorumJob<Integer> job = new QuorumJob<>(
                     Lists.transform(
                             candidates,
-                            workerId -> scheduler.createCandidate(workerId, () -> writeReplica(workerId, data))),
-                    replicaCount,
+                            workerId -> scheduler.createCandidate(workerId, () -> {
+                                method.accept(BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                                        .withDeadlineAfter(WRITE_TIMEOUT));
+                                return workerId;
+                            })),
+                    replicaCount - holderIds.size(),
                     INITIAL_HEDGE_DELAY);
             scheduler.runJob(job, RETRY_POLICY);
-            return job.getResults();
+            return candidates.stream().filter(job.getResults()::contains).toList();
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             throw new ArimadbException(
                     e.getCode(), "cannot write %d replicas of a block: %s".formatted(replicaCount, e.getMessage()), e);
         }
-    }
-
-    private int writeReplica(int workerId, BlockData data) {
-        BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
-                .withDeadlineAfter(WRITE_TIMEOUT)
-                .writeBlock(data);
-        return workerId;
     }
 }

@@ -1,6 +1,5 @@
 package io.arimadb.storage.block;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 
 import io.arimadb.storage.ColumnType;
@@ -49,19 +48,19 @@ public final class BlockReader {
         return rowRanges;
     }
 
-    /** Appends the visible rows' keys and their values in a numeric column to {@code output}, for {@link SliceDecoder}. */
+    /** Appends the visible rows' keys and their values in some columns to {@code output}, for {@link SliceDecoder}. */
     public void writeSlices(
-            Block block, int valueColumnIndex, KeyRange range, KeyRangeSet deletedKeys, ByteWriter output) {
-        ColumnType type = block.getColumnTypes().get(valueColumnIndex);
-        checkArgument(type.isNumeric(), "column %s has the non-numeric type %s", valueColumnIndex, type);
+            Block block, int[] columnIndexes, KeyRange range, KeyRangeSet deletedKeys, ByteWriter output) {
         forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
             int pageRowCount = block.getPageRowCount(pageIndex);
             output.writeByte(count - 1);
-            output.writeByte(type.isFloatingPoint() ? 1 : 0);
             pageCodec.slicePage(
                     getKeyPage(block, pageIndex).getPayload(), ColumnType.BIGINT, pageRowCount, offset, count, output);
-            pageCodec.slicePage(
-                    loadPage(block, valueColumnIndex, pageIndex), type, pageRowCount, offset, count, output);
+            for (int columnIndex : columnIndexes) {
+                ColumnType type = block.getColumnTypes().get(columnIndex);
+                output.writeByte(type.isFloatingPoint() ? 1 : 0);
+                pageCodec.slicePage(loadPage(block, columnIndex, pageIndex), type, pageRowCount, offset, count, output);
+            }
         });
     }
 

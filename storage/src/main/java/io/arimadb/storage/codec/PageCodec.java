@@ -102,11 +102,17 @@ public final class PageCodec {
     }
 
     /**
-     * Writes {@code count} rows from {@code offset} of a page of {@code pageRowCount} as a new page, without unpacking
-     * them. {@code type} is not stored as text.
+     * Writes {@code count} rows from {@code offset} of a page of {@code pageRowCount} as a new page. Only text is
+     * unpacked for that.
      */
     public void slicePage(
             ByteReader input, ColumnType type, int pageRowCount, int offset, int count, ByteWriter output) {
+        if (type.isStoredAsText()) {
+            ColumnVector texts = new ColumnVector(type);
+            decode(input, pageRowCount, texts);
+            encode(texts, offset, count, output);
+            return;
+        }
         BitSet nulls = readNulls(input, pageRowCount);
         if (nulls.isEmpty()) {
             output.writeByte(0);

@@ -50,7 +50,7 @@ class BlockReaderTest {
         int numericColumnIndex = random.nextInt(5);
         KeyValueBuffer pairs = new KeyValueBuffer();
         ByteWriter slices = new ByteWriter();
-        reader.writeSlices(block, numericColumnIndex, range, deletedKeys, slices);
+        reader.writeSlices(block, new int[] {numericColumnIndex}, range, deletedKeys, slices);
         for (ByteReader input = new ByteReader(slices.toByteArray()); input.hasRemaining(); ) {
             pairs.appendAll(new SliceDecoder().decodeSlice(input));
         }

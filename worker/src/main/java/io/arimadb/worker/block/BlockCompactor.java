@@ -12,6 +12,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.block.BlockEncoder;
@@ -40,6 +41,7 @@ final class BlockCompactor {
         List<Block> sources =
                 request.getSourcesList().stream().map(this::openSource).toList();
         Block firstSource = sources.getFirst();
+        Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         RowBatch.Builder rows = RowBatch.builder(firstSource.getColumnTypes());
         for (int index = 0; index < sources.size(); index++) {
             Block source = sources.get(index);
@@ -48,8 +50,8 @@ final class BlockCompactor {
                     "blocks %s and %s have different column types",
                     firstSource.getId(),
                     source.getId());
-            KeyRangeSet deletedKeys =
-                    BlockMessages.getDeletedRanges(request.getSources(index).getBlock());
+            KeyRangeSet deletedKeys = BlockMessages.getDeletedKeys(
+                    source, request.getSources(index).getBlock(), tombstones);
             executor.call(QUEUE_KEY, Executors.callable(() -> appendVisibleRows(source, deletedKeys, rows)));
         }
         if (rows.getRowCount() == 0) {

@@ -6,8 +6,8 @@ import io.arimadb.rpc.proto.AggregateBlocksRequest;
 import io.arimadb.rpc.proto.BlockAggregate;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
-import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
@@ -26,7 +26,8 @@ final class BlockQueries {
                 block,
                 request.getColumnIndexesList(),
                 range,
-                BlockMessages.getDeletedRanges(request.getBlock()),
+                BlockMessages.getDeletedKeys(
+                        block, request.getBlock(), BlockMessages.fromMessage(request.getTombstones())),
                 request.getDescending());
         cursor.skipRows(request.getOffset());
         int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
@@ -43,10 +44,9 @@ final class BlockQueries {
                 .build();
     }
 
-    static BlockAggregate aggregateBlock(Block block, VisibleBlock visibleBlock, AggregateBlocksRequest request) {
+    static BlockAggregate aggregateBlock(Block block, KeyRangeSet deletedKeys, AggregateBlocksRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
-        var cursor = new BlockCursor(
-                block, request.getColumnIndexesList(), range, BlockMessages.getDeletedRanges(visibleBlock), false);
+        var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, deletedKeys, false);
         BlockAggregate.Builder result = BlockAggregate.newBuilder().setRowCount(cursor.getRemainingRowCount());
         List<ColumnAggregator> aggregators =
                 cursor.getColumnTypes().stream().map(ColumnAggregator::new).toList();

@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
@@ -23,6 +24,7 @@ import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.worker.block.generator.BlockGenerator;
 import io.grpc.stub.StreamObserver;
@@ -88,10 +90,12 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
 
     @Override
     public void aggregateBlocks(AggregateBlocksRequest request, StreamObserver<AggregateBlocksResponse> observer) {
-        List<Callable<BlockAggregate>> tasks = request.getBlocksList().stream()
-                .<Callable<BlockAggregate>>map(
-                        block -> () -> BlockQueries.aggregateBlock(openBlock(block), block, request))
-                .toList();
+        Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
+        List<Callable<BlockAggregate>> tasks = Lists.transform(request.getBlocksList(), message -> () -> {
+            Block block = openBlock(message);
+            return BlockQueries.aggregateBlock(
+                    block, BlockMessages.getDeletedKeys(block, message, tombstones), request);
+        });
         // Each call has its own queue, so that a small table does not wait for a large one.
         RpcCalls.respondInterruptibly(
                 observer,
@@ -128,8 +132,14 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
      * Runs {@code action} on a platform thread. File I/O on a virtual thread occupies its carrier, and on one core a slow
      * fsync would then delay every other request and the heartbeats.
      */
+    public static void runOnDiskThread(Runnable action) {
+        Blocking.await(DISK_THREADS.submit(action));
+    }
+
     private static void acknowledgeAfter(StreamObserver<Acknowledgement> observer, Runnable action) {
-        RpcCalls.respond(
-                observer, () -> Blocking.await(DISK_THREADS.submit(action, Acknowledgement.getDefaultInstance())));
+        RpcCalls.respond(observer, () -> {
+            runOnDiskThread(action);
+            return Acknowledgement.getDefaultInstance();
+        });
     }
 }

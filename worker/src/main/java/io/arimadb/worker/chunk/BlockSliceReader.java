@@ -1,6 +1,7 @@
 package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -10,8 +11,10 @@ import io.arimadb.rpc.proto.CountKeysResponse;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.codec.ByteWriter;
@@ -40,13 +43,14 @@ final class BlockSliceReader {
     CountKeysResponse countKeys(CountKeysRequest request) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(request.getGridsList());
         AtomicLongArray rowCounts = new AtomicLongArray(intervals.size());
+        Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
             Block block = blockOpener.apply(source.id);
             BlockReader reader = Scratch.acquire().reader();
-            for (int i = 0; i < intervals.size(); i++) {
-                if (intervals.get(i).overlaps(block.getKeyRange())) {
-                    rowCounts.addAndGet(i, reader.countRows(block, intervals.get(i), source.deletedRanges));
-                }
+            KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
+            int endIndex = KeyRange.findEndIndex(intervals, block.getKeyRange());
+            for (int i = KeyRange.findStartIndex(intervals, block.getKeyRange()); i < endIndex; i++) {
+                rowCounts.addAndGet(i, reader.countRows(block, intervals.get(i), deletedKeys));
             }
             return source;
         });
@@ -68,15 +72,17 @@ final class BlockSliceReader {
         List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new)
                 .limit(ranges.size())
                 .toList();
+        int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
         int[] byteCounts = new int[ranges.size()];
         Scratch scratch = Scratch.acquire();
         ByteWriter output = scratch.output();
+        Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         for (SourceBlock source : listBlocks(request.getBlocksList())) {
             Block block = blockOpener.apply(source.id);
+            KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
             for (int i = 0; i < ranges.size(); i++) {
                 int offset = output.size();
-                scratch.reader()
-                        .writeSlices(block, request.getColumnIndex(), ranges.get(i), source.deletedRanges, output);
+                scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output);
                 if (output.size() > offset) {
                     slicesByRange
                             .get(i)
@@ -96,14 +102,13 @@ final class BlockSliceReader {
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
         List<SourceBlock> blocks = new ArrayList<>();
         for (BlockRun run : runs) {
-            KeyRangeSet deletedRanges =
-                    new KeyRangeSet(Lists.transform(run.getDeletedRangesList(), BlockMessages::fromMessage));
+            CommitOrder order = BlockMessages.fromMessage(run.getCommitOrder());
             for (int sequence : run.getSequencesList()) {
-                blocks.add(new SourceBlock(new BlockId(run.getTransactionId(), sequence), deletedRanges));
+                blocks.add(new SourceBlock(new BlockId(run.getTransactionId(), sequence), order));
             }
         }
         return blocks;
     }
 
-    private record SourceBlock(BlockId id, KeyRangeSet deletedRanges) {}
+    private record SourceBlock(BlockId id, CommitOrder order) {}
 }

@@ -1,85 +1,57 @@
 package io.arimadb.worker.chunk;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
-import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.FetchRowsRequest;
-import io.arimadb.rpc.proto.FetchRowsResponse;
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.GridSorter;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
-import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
-import java.util.stream.Collectors;
 
-/** The receiving side of a redistribution: pulls each chunk's rows from the workers that store them, and sorts them. */
+/** Builds chunks: pulls their rows from the blocks that hold them, and sorts them. */
 final class ChunkBuilder {
     /** A batch has enough rows for each source to send a message of a few hundred kilobytes. */
     private static final int BATCH_ROWS_PER_SOURCE = 1 << 16;
 
     private static final int MIN_BATCH_ROWS = 1 << 20;
     private static final int MAX_BATCH_ROWS = 1 << 22;
-    /** Encoded rows, at up to 16 bytes each, then take at most a sixth of the heap. */
-    private static final int HEAP_BYTES_PER_FETCHED_ROW = 96;
+    /** The slices of an incompressible key and value. */
+    private static final long BYTES_PER_FETCHED_ROW = 16;
+
+    /** The sorter's slots and pairs, and a copy of the slices. */
+    static final long BYTES_PER_SORTED_ROW = 40;
 
     private final ChunkStore store;
-    private final BlockSliceReader sliceReader;
-    private final RowFetcher fetcher;
-    private final FairExecutor executor;
-    private final Semaphore rowPermits = new Semaphore(
-            Math.clamp(
-                    Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FETCHED_ROW, MAX_BATCH_ROWS, Integer.MAX_VALUE),
-            true);
+    private final RangeExchange exchange;
 
-    ChunkBuilder(ChunkStore store, BlockSliceReader sliceReader, RowFetcher fetcher, FairExecutor executor) {
+    ChunkBuilder(ChunkStore store, RangeExchange exchange) {
         this.store = store;
-        this.sliceReader = sliceReader;
-        this.fetcher = fetcher;
-        this.executor = executor;
+        this.exchange = exchange;
     }
 
     BuildChunksResponse buildChunks(BuildChunksRequest request) {
+        Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         Map<PlannedChunk, Long> byteCounts = new HashMap<>();
-        Map<Boolean, List<BlockSource>> sourcesByLocality = request.getSourcesList().stream()
-                .collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == request.getWorkerId()));
         // More batches than threads, so that fetching overlaps sorting.
-        TaskGroup.mapConcurrently(splitIntoBatches(request), executor.getThreadCount() + 2, batch -> {
-                    int rowCount = batch.stream()
-                            .mapToInt(PlannedChunk::getStoredRowCount)
-                            .sum();
-                    Blocking.acquire(rowPermits, rowCount);
-                    try {
-                        return buildBatch(
-                                request.getQueueKey(),
-                                batch,
-                                sourcesByLocality.getOrDefault(true, List.of()),
-                                sourcesByLocality.getOrDefault(false, List.of()));
-                    } catch (ArimadbException e) {
-                        if (!e.isRetryable()) {
-                            throw e;
-                        }
-                        // A local block may be corrupt or missing, and a fetch falls back on its other replicas.
-                        return buildBatch(request.getQueueKey(), batch, List.of(), request.getSourcesList());
-                    } finally {
-                        rowPermits.release(rowCount);
-                    }
-                })
+        TaskGroup.mapConcurrently(
+                        splitIntoBatches(request),
+                        exchange.executor().getThreadCount() + 2,
+                        batch -> buildBatch(request, batch, tombstones))
                 .forEach(byteCounts::putAll);
         return BuildChunksResponse.newBuilder()
                 .addAllFetchedByteCounts(
@@ -108,65 +80,47 @@ final class ChunkBuilder {
 
     /** Returns the bytes that each chunk received. */
     private Map<PlannedChunk, Long> buildBatch(
-            String queueKey,
-            List<PlannedChunk> batch,
-            List<BlockSource> localSources,
-            List<BlockSource> remoteSources) {
+            BuildChunksRequest request, List<PlannedChunk> batch, Tombstones tombstones) {
+        List<KeyRangeMessage> ranges =
+                Lists.transform(batch, chunk -> chunk.getId().getInterval());
+        KeyRangeSet keys = new KeyRangeSet(Lists.transform(ranges, BlockMessages::fromMessage));
         FetchRowsRequest template = FetchRowsRequest.newBuilder()
-                .setQueueKey(queueKey)
-                .setColumnIndex(batch.getFirst().getId().getColumnIndex())
-                .addAllRanges(Lists.transform(batch, chunk -> chunk.getId().getInterval()))
+                .setQueueKey(request.getQueueKey())
+                .addColumnIndexes(batch.getFirst().getId().getColumnIndex())
+                .addAllRanges(ranges)
+                .setTombstones(BlockMessages.toMessage(tombstones.select(keys, CommitOrder.FIRST)))
                 .build();
-        BufferLease lease = new BufferLease();
-        List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
-        for (BlockSource source : localSources) {
-            responses.add(sliceReader.fetchRows(
-                    template.toBuilder().addAllBlocks(source.getBlocksList()).build(), lease));
+        IntSummaryStatistics rowCounts =
+                batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
+        long byteCount = BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * rowCounts.getMax();
+        try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
+            return ImmutableMap.copyOf(exchange.processRanges(
+                    template, request.getSourcesList(), request.getWorkerId(), slices -> {
+                        PlannedChunk chunk = batch.get(slices.rangeIndex());
+                        buildChunk(chunk, slices);
+                        return Map.entry(
+                                chunk,
+                                slices.parts().stream()
+                                        .mapToLong(ByteString::size)
+                                        .sum());
+                    }));
         }
-        List<Callable<Map.Entry<PlannedChunk, Long>>> sorts = new ArrayList<>();
-        for (PlannedChunk chunk : batch) {
-            int rangeIndex = sorts.size();
-            List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
-            sorts.add(() -> Map.entry(chunk, buildChunk(chunk, parts)));
-        }
-        Map<PlannedChunk, Long> byteCounts = ImmutableMap.copyOf(executor.callAll(queueKey, sorts));
-        lease.releaseBuffers();
-        return byteCounts;
     }
 
-    /** Returns the total size of {@code parts}, which hold the chunk's slices. */
-    private long buildChunk(PlannedChunk chunk, List<ByteString> parts) {
+    private void buildChunk(PlannedChunk chunk, RangeExchange.Slices slices) {
         Scratch scratch = Scratch.acquire();
         GridSorter sorter = scratch.sorter();
         sorter.reset(BlockMessages.fromMessage(chunk.getId().getInterval()), chunk.getStoredRowCount());
-        long rowCount = 0;
-        for (ByteString part : parts) {
-            scratch.output().reserve(part.size());
-            part.copyTo(scratch.output().getBytes(), 0);
-            rowCount += addSlices(new ByteReader(scratch.output().getBytes(), 0, part.size()), scratch);
-        }
-        checkState(
-                rowCount == chunk.getStoredRowCount(),
-                "fetched %s rows for a chunk, expected %s",
-                rowCount,
-                chunk.getStoredRowCount());
+        slices.decodeParts(scratch.output(), chunk.getStoredRowCount(), input -> {
+            KeyValueBuffer pairs = scratch.decoder().decodeSlice(input);
+            sorter.addPairs(pairs);
+            return pairs.size();
+        });
         if (sorter.fillSlots()) {
             store.addChunk(chunk.getId(), sorter.getFullGrid());
         } else {
             KeyValueBuffer pairs = sorter.mergePairs();
             store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
         }
-        return parts.stream().mapToLong(ByteString::size).sum();
-    }
-
-    /** Decodes {@code input} into the sorter, and returns the row count. */
-    private static int addSlices(ByteReader input, Scratch scratch) {
-        int rowCount = 0;
-        while (input.hasRemaining()) {
-            KeyValueBuffer pairs = scratch.decoder().decodeSlice(input);
-            scratch.sorter().addPairs(pairs);
-            rowCount += pairs.size();
-        }
-        return rowCount;
     }
 }

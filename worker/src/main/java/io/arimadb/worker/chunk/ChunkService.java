@@ -24,9 +24,12 @@ import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.SortRangesRequest;
+import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.Block;
 import io.grpc.stub.StreamObserver;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The worker's side of {@code chunks.proto}. */
@@ -42,10 +45,12 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BlockSliceReader sliceReader;
     private final RowFetcher fetcher;
     private final ChunkBuilder builder;
+    private final RangeSorter rangeSorter;
 
     public ChunkService(
             ChunkStore store,
             Function<BlockId, Block> blockOpener,
+            Consumer<byte[]> blockSink,
             WorkerDirectory directory,
             FairExecutor executor,
             MemoryBudget budget) {
@@ -57,7 +62,14 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);
-        this.builder = new ChunkBuilder(store, sliceReader, fetcher, executor);
+        RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget);
+        this.builder = new ChunkBuilder(store, exchange);
+        this.rangeSorter = new RangeSorter(exchange, blockSink);
+    }
+
+    @Override
+    public void sortRanges(SortRangesRequest request, StreamObserver<SortRangesResponse> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> rangeSorter.sortRanges(request));
     }
 
     @Override

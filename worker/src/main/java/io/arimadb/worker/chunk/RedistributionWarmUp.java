@@ -58,7 +58,7 @@ public record RedistributionWarmUp(
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
             ChunkService service =
-                    new ChunkService(store, id -> blocks.get(id.sequence()), directory, executor, budget);
+                    new ChunkService(store, id -> blocks.get(id.sequence()), _ -> {}, directory, executor, budget);
             ChunkClient client = new ChunkClient(directory);
             try (RpcServer server = RpcServer.start(host, 0, tls, List.of(service))) {
                 directory.update(Map.of(0, new NodeAddress(host, server.getPort())));

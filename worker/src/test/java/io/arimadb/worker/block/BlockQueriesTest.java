@@ -10,11 +10,12 @@ import io.arimadb.rpc.proto.BlockAggregate;
 import io.arimadb.rpc.proto.ColumnAggregate;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
+import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.codec.RowBatchCodec;
@@ -34,7 +35,8 @@ class BlockQueriesTest {
     private static final int ROW_COUNT = 300_000;
     private static final long NULL_KEY = 3;
     private static final long NAN_KEY = 100;
-    private static final VisibleBlock BLOCK = BlockMessages.toVisibleBlock(ID, KeyRangeSet.of(new KeyRange(5, 9)));
+    private static final VisibleBlock BLOCK = BlockMessages.toVisibleBlock(ID, CommitOrder.FIRST);
+    private static final TombstonesMessage TOMBSTONES = TestBlocks.createTombstones(new KeyRange(5, 9));
 
     @AutoClose
     private final BlockServers servers = new BlockServers();
@@ -63,6 +65,7 @@ class BlockQueriesTest {
     void scanContinuesByOffsetInBoundedResponses() {
         var request = ScanBlockRequest.newBuilder()
                 .setBlock(BLOCK)
+                .setTombstones(TOMBSTONES)
                 .addColumnIndexes(1)
                 .addColumnIndexes(0);
         List<long[]> responses = new ArrayList<>();
@@ -85,6 +88,7 @@ class BlockQueriesTest {
         ScanBlockResponse response = servers.createStub(0)
                 .scanBlock(ScanBlockRequest.newBuilder()
                         .setBlock(BLOCK)
+                        .setTombstones(TOMBSTONES)
                         .addColumnIndexes(1)
                         .setRange(BlockMessages.toMessage(new KeyRange(2, 12)))
                         .setDescending(true)
@@ -135,6 +139,7 @@ class BlockQueriesTest {
     private BlockAggregate aggregateRange(KeyRange range) {
         var request = AggregateBlocksRequest.newBuilder()
                 .addBlocks(BLOCK)
+                .setTombstones(TOMBSTONES)
                 .addColumnIndexes(0)
                 .addColumnIndexes(2)
                 .setRange(BlockMessages.toMessage(range));

@@ -21,8 +21,8 @@ import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -118,8 +118,9 @@ class BlockReplicationTest {
 
         WrittenBlock merged = servers.createStub(0)
                 .compactBlocks(CompactBlocksRequest.newBuilder()
-                        .addSources(createSource(ID, KeyRangeSet.of(new KeyRange(1, 2))))
-                        .addSources(createSource(remoteId, KeyRangeSet.EMPTY).addWorkerIds(1))
+                        .addSources(createSource(ID, CommitOrder.FIRST))
+                        .setTombstones(TestBlocks.createTombstones(new KeyRange(1, 2)))
+                        .addSources(createSource(remoteId, CommitOrder.LAST).addWorkerIds(1))
                         .setTarget(createTarget(mergedId, List.of(0, 2)))
                         .build());
 
@@ -134,7 +135,8 @@ class BlockReplicationTest {
 
         WrittenBlock merged = servers.createStub(0)
                 .compactBlocks(CompactBlocksRequest.newBuilder()
-                        .addSources(createSource(ID, KeyRangeSet.ALL))
+                        .addSources(createSource(ID, CommitOrder.FIRST))
+                        .setTombstones(TestBlocks.createTombstones(KeyRange.ALL))
                         .setTarget(createTarget(new BlockId(3, 0), List.of(1)))
                         .build());
 
@@ -142,8 +144,8 @@ class BlockReplicationTest {
         assertThat(stores.get(1).listBlocks()).isEmpty();
     }
 
-    private static CompactionSource.Builder createSource(BlockId id, KeyRangeSet deletedKeys) {
-        return CompactionSource.newBuilder().setBlock(BlockMessages.toVisibleBlock(id, deletedKeys));
+    private static CompactionSource.Builder createSource(BlockId id, CommitOrder order) {
+        return CompactionSource.newBuilder().setBlock(BlockMessages.toVisibleBlock(id, order));
     }
 
     private void copyToFirstWorker(Integer... sourceWorkerIds) {

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.BlockReader;
@@ -51,7 +56,7 @@ final class TestBlocks {
 
     static KeyValueBuffer readPairs(Block block) {
         ByteWriter slices = new ByteWriter();
-        new BlockReader().writeSlices(block, 1, KeyRange.ALL, KeyRangeSet.EMPTY, slices);
+        new BlockReader().writeSlices(block, new int[] {1}, KeyRange.ALL, KeyRangeSet.EMPTY, slices);
         KeyValueBuffer pairs = new KeyValueBuffer();
         SliceDecoder decoder = new SliceDecoder();
         for (ByteReader input = new ByteReader(slices.toByteArray()); input.hasRemaining(); ) {
@@ -85,5 +90,9 @@ final class TestBlocks {
         assertThatThrownBy(action)
                 .satisfies(failure ->
                         assertThat(RpcCalls.toException(failure).getCode()).isEqualTo(expectedCode));
+    }
+
+    static TombstonesMessage createTombstones(KeyRange range) {
+        return BlockMessages.toMessage(Tombstones.of(List.of(new Tombstone(range, new CommitOrder(1, 0)))));
     }
 }

@@ -79,7 +79,8 @@ class RedistributionTest {
                     "localhost",
                     0,
                     null,
-                    List.of(new ChunkService(chunks, blocks::open, workers, executor, new MemoryBudget(1 << 28))));
+                    List.of(new ChunkService(
+                            chunks, blocks::open, blocks::write, workers, executor, new MemoryBudget(1 << 28))));
             closer.register(server::close);
             addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
             dataDirectories.add(directory);

@@ -1,0 +1,39 @@
+package io.arimadb.coordinator.chunk;
+
+import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.ChunkItemResult;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The descriptions and values that were most recently read from one chunk, by request. Thread-safe. */
+final class ReadResults {
+    private static final int MAX_BYTE_COUNT = 64 << 10;
+
+    /** The objects of a request and of its result. */
+    private static final int ENTRY_BYTES = 640;
+
+    private final SequencedMap<ChunkItem, ChunkItemResult> results = new LinkedHashMap<>(2, 0.75f, true);
+    private int byteCount;
+
+    synchronized @Nullable ChunkItemResult findResult(ChunkItem item) {
+        return results.get(item);
+    }
+
+    synchronized void addResult(ChunkItem item, ChunkItemResult result) {
+        if (estimateBytes(result) <= MAX_BYTE_COUNT && results.putIfAbsent(item, result) == null) {
+            byteCount += estimateBytes(result);
+            while (byteCount > MAX_BYTE_COUNT) {
+                byteCount -= estimateBytes(results.pollFirstEntry().getValue());
+            }
+        }
+    }
+
+    synchronized int getByteCount() {
+        return byteCount;
+    }
+
+    private static int estimateBytes(ChunkItemResult result) {
+        return ENTRY_BYTES + result.getSerializedSize();
+    }
+}

@@ -1,0 +1,130 @@
+package io.arimadb.coordinator.maintenance;
+
+import com.google.common.collect.Lists;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BaseBlocks;
+import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.block.BlockEncoder;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Chooses the ranges of a table that clustering rewrites. Its thresholds bound the write amplification. */
+final class ClusteringPlanner {
+    /** A range is rewritten once this share of its rows is outside its base block. */
+    private static final int ADDED_ROW_DIVISOR = 16;
+
+    private static final double MAX_DELETED_FRACTION = 0.125;
+    private static final int ROWS_PER_TOLERATED_TOMBSTONE = 4096;
+    private static final int MIN_TOLERATED_TOMBSTONE_COUNT = 16;
+    private static final int MAX_LATER_BLOCK_COUNT = 32;
+
+    /** Keeps the catalog record of one compaction under its limit. */
+    private static final int MAX_RANGE_COUNT = 1 << 15;
+
+    private final TableSnapshot table;
+    private final long minRowCount;
+    private final List<TableRange> ranges;
+
+    /** The blocks that are no range's base. */
+    private final List<BlockEntry> otherBlocks;
+
+    private final KeyRangeSet largeBlockKeys;
+
+    /** {@code intervals} partition the keys into ranges of at most {@code blockRows} rows. */
+    ClusteringPlanner(TableSnapshot table, List<CountedInterval> intervals, int blockRows) {
+        this.table = table;
+        minRowCount = getMinRowCount(blockRows);
+        Map<KeyRange, BlockEntry> baseBlocks =
+                BaseBlocks.findBaseBlocks(table, Lists.transform(intervals, CountedInterval::range));
+        ranges = intervals.stream()
+                .map(interval ->
+                        new TableRange(interval.range(), interval.rowCount(), baseBlocks.get(interval.range())))
+                .toList();
+        Set<BlockEntry> bases = Set.copyOf(baseBlocks.values());
+        otherBlocks = table.getBlocks().stream()
+                .filter(block -> !bases.contains(block))
+                .toList();
+        largeBlockKeys = new KeyRangeSet(otherBlocks.stream()
+                .filter(block -> block.rowCount() >= minRowCount)
+                .map(BlockEntry::keyRange)
+                .toList());
+    }
+
+    /** Returns the most rows of a clustered block: those of a chunk, or fewer if the rows are wide. */
+    static int chooseBlockRows(TableSnapshot table, int chunkRows) {
+        long maxRows = Long.highestOneBit(Math.max(1, BlockEncoder.TARGET_BYTE_SIZE / estimateRowBytes(table)));
+        return (int) Math.min(Math.min(chunkRows, BlockEncoder.MAX_ROW_COUNT), maxRows);
+    }
+
+    /** Returns the size of a decoded row. */
+    static long estimateRowBytes(TableSnapshot table) {
+        return Math.max(
+                (long) table.schema().columns().size() * Long.BYTES,
+                2 * table.sumStoredBytes() / Math.max(1, table.sumStoredRows()));
+    }
+
+    /** Returns the number of added rows that justifies a rewrite. A table with fewer rows is never clustered. */
+    static long getMinRowCount(int blockRows) {
+        return Math.ceilDiv(blockRows, ADDED_ROW_DIVISOR);
+    }
+
+    /** Returns all ranges in key order, empty ones included. */
+    List<TableRange> getRanges() {
+        return ranges;
+    }
+
+    /** Returns the blocks that a merge may combine: merging the base blocks of two ranges would undo the clustering. */
+    Collection<BlockEntry> getMergeableBlocks() {
+        return ranges.size() == 1 ? table.getBlocks() : otherBlocks;
+    }
+
+    /** Returns whether every range fits in a block, which it does unless one key has too many rows. */
+    boolean canCluster() {
+        return ranges.stream().allMatch(range -> range.rowCount() <= BlockEncoder.MAX_ROW_COUNT);
+    }
+
+    /** Returns the ranges to rewrite, in key order. */
+    List<TableRange> chooseRanges() {
+        return ranges.stream()
+                .filter(range -> range.rowCount() > 0)
+                .filter(range -> hasManyAddedRows(range) || hasManyDeletions(range) || hasManyLaterBlocks(range))
+                .limit(MAX_RANGE_COUNT)
+                .toList();
+    }
+
+    /** Few rows count too if they keep a large block alive. */
+    private boolean hasManyAddedRows(TableRange range) {
+        BlockEntry base = range.baseBlock();
+        long addedRowCount = range.rowCount() - (base == null ? 0 : base.rowCount());
+        return range.isPlaced()
+                && ADDED_ROW_DIVISOR * addedRowCount >= range.rowCount()
+                && (addedRowCount >= minRowCount || largeBlockKeys.overlaps(range.keys()));
+    }
+
+    private boolean hasManyDeletions(TableRange range) {
+        BlockEntry base = range.baseBlock();
+        CommitOrder order = base == null ? CommitOrder.FIRST : base.commitOrder();
+        int tombstoneCount =
+                table.tombstones().select(KeyRangeSet.of(range.keys()), order).size();
+        return tombstoneCount > Math.max(MIN_TOLERATED_TOMBSTONE_COUNT, range.rowCount() / ROWS_PER_TOLERATED_TOMBSTONE)
+                || (base != null && tombstoneCount > 0 && table.estimateDeletedFraction(base) >= MAX_DELETED_FRACTION);
+    }
+
+    /** A chunk is built from every block whose key range overlaps it, however few rows it finds there. */
+    private boolean hasManyLaterBlocks(TableRange range) {
+        BlockEntry base = range.baseBlock();
+        return base != null
+                && otherBlocks.stream()
+                        .filter(block -> block.commitOrder().isAfter(base.commitOrder())
+                                && block.keyRange().overlaps(range.keys()))
+                        .skip(MAX_LATER_BLOCK_COUNT)
+                        .findAny()
+                        .isPresent();
+    }
+}

@@ -1,0 +1,112 @@
+package io.arimadb.coordinator.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.storage.BlockId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Chooses the worker that sorts each range, which becomes the first replica of its block. A placed range stays where it
+ * is. The others go in consecutive runs to the workers with the smallest share of the table.
+ */
+record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlacement placement, TableSnapshot table) {
+    /** Clustering leaves this part of each disk budget to users' writes. */
+    private static final double MIN_FREE_DISK_FRACTION = 0.2;
+
+    /**
+     * Returns those of {@code chosen} that the disks have room for, by worker. The old blocks of ranges that are not placed
+     * are freed only once all of those ranges are rewritten, so they are taken together or not at all.
+     */
+    Map<Integer, List<TableRange>> assignRanges(List<TableRange> allRanges, List<TableRange> chosen) {
+        Map<Integer, List<TableRange>> assigned = balanceRanges(allRanges, chosen);
+        Map<Integer, List<TableRange>> fitting = selectFittingRanges(assigned);
+        return fitting.equals(assigned)
+                ? assigned
+                : selectFittingRanges(balanceRanges(
+                        allRanges, chosen.stream().filter(TableRange::isPlaced).toList()));
+    }
+
+    /** Returns the replicas of the block that {@code workerId} has sorted {@code range} into, and spares. */
+    BlockTarget chooseTarget(BlockId id, TableRange range, int workerId) {
+        return placement.chooseTarget(
+                id, Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)));
+    }
+
+    private Map<Integer, List<TableRange>> balanceRanges(List<TableRange> allRanges, List<TableRange> chosen) {
+        Map<Integer, Long> rowCounts = new TreeMap<>();
+        workers.forEach(worker -> rowCounts.put(worker.id(), 0L));
+        Map<Integer, List<TableRange>> assigned = new TreeMap<>();
+        Set<TableRange> chosenSet = Set.copyOf(chosen);
+        Deque<TableRange> unplaced = new ArrayDeque<>();
+        for (TableRange range : allRanges) {
+            Optional<Integer> workerId = range.getWorkerIds(state).stream()
+                    .filter(rowCounts::containsKey)
+                    .findFirst();
+            workerId.ifPresent(id -> rowCounts.merge(id, range.rowCount(), Long::sum));
+            if (chosenSet.contains(range)) {
+                workerId.<Collection<TableRange>>map(id -> assigned.computeIfAbsent(id, _ -> new ArrayList<>()))
+                        .orElse(unplaced)
+                        .add(range);
+            }
+        }
+        double share =
+                (double) allRanges.stream().mapToLong(TableRange::rowCount).sum() / workers.size();
+        // Tables start at different workers, or those with few ranges would all be on the first ones.
+        List<Integer> workerIds = new ArrayList<>(rowCounts.keySet());
+        Collections.rotate(workerIds, Hashing.consistentHash(table.id(), workerIds.size()));
+        workerIds.sort(Comparator.comparing(rowCounts::get));
+        double missingRowCount = 0;
+        for (int workerId : workerIds) {
+            missingRowCount += Math.max(0, share - requireNonNull(rowCounts.get(workerId)));
+            while (!unplaced.isEmpty()
+                    && (2 * missingRowCount >= unplaced.element().rowCount() || workerId == workerIds.getLast())) {
+                missingRowCount -= unplaced.element().rowCount();
+                assigned.computeIfAbsent(workerId, _ -> new ArrayList<>()).add(unplaced.remove());
+            }
+        }
+        assigned.values()
+                .forEach(ranges -> ranges.sort(
+                        Comparator.comparingLong(range -> range.keys().firstKey())));
+        return assigned;
+    }
+
+    private Map<Integer, List<TableRange>> selectFittingRanges(Map<Integer, List<TableRange>> assigned) {
+        Map<Integer, Double> freeBytes = new HashMap<>();
+        workers.forEach(worker -> freeBytes.put(
+                worker.id(), worker.getFreeDiskBytes() - MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes()));
+        double bytesPerRow = (double) table.sumStoredBytes() / table.sumStoredRows();
+        Map<Integer, List<TableRange>> fitting = new TreeMap<>();
+        assigned.forEach((workerId, ranges) -> {
+            Map<List<Integer>, List<Integer>> replicasByBase = new HashMap<>();
+            for (TableRange range : ranges) {
+                List<Integer> replicas = replicasByBase.computeIfAbsent(
+                        range.getWorkerIds(state),
+                        _ -> chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
+                double byteCount = bytesPerRow * range.rowCount();
+                if (replicas.stream().allMatch(id -> freeBytes.getOrDefault(id, 0.0) >= byteCount)) {
+                    replicas.forEach(id -> freeBytes.merge(id, -byteCount, Double::sum));
+                    fitting.computeIfAbsent(workerId, _ -> new ArrayList<>()).add(range);
+                }
+            }
+        });
+        return fitting;
+    }
+}

@@ -1,0 +1,243 @@
+package io.arimadb.coordinator.maintenance;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BlockSources;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.SortRangesRequest;
+import io.arimadb.rpc.proto.SortRangesResponse;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Attempt;
+import io.arimadb.rpc.scheduler.Job;
+import io.arimadb.rpc.scheduler.JobState;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRangeSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has workers sort ranges into blocks on their own disks. A task is a range, and an attempt is a batch of them. A worker
+ * that has finished its own ranges takes unplaced ones from the end of the longest queue, so slow machines sort less.
+ */
+final class RangeSortJob implements Job {
+    /** A batch has enough rows for each source to send a message of a few hundred kilobytes. */
+    private static final long BATCH_BYTES = 32 << 20;
+
+    private static final int MAX_BATCH_RANGE_COUNT = 64;
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long FIRST_HEDGE_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final int HEDGE_DELAY_FACTOR = 4;
+
+    private final ChunkCluster cluster;
+    private final TableSnapshot table;
+    private final long transactionId;
+    private final long rowBytes;
+    private final List<TableRange> ranges = new ArrayList<>();
+    private final List<Integer> plannedWorkerIds = new ArrayList<>();
+    private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentSkipListMap<>();
+    private final Multiset<Integer> busyWorkerIds = HashMultiset.create();
+    private final LongAdder fetchedByteCount = new LongAdder();
+    private @Nullable BlockSources sources;
+    private int blockCount;
+    private int finishedCount;
+    private long finishedNanos;
+
+    RangeSortJob(
+            ChunkCluster cluster,
+            TableSnapshot table,
+            long transactionId,
+            Map<Integer, List<TableRange>> rangesByWorker) {
+        this.cluster = cluster;
+        this.table = table;
+        this.transactionId = transactionId;
+        rowBytes = ClusteringPlanner.estimateRowBytes(table);
+        rangesByWorker.forEach((workerId, assigned) -> {
+            ranges.addAll(assigned);
+            plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));
+        });
+    }
+
+    /** Returns the blocks that have been sorted so far, each with its one replica. */
+    Map<TableRange, WrittenBlock> getSortedBlocks() {
+        Map<TableRange, WrittenBlock> blocks = new LinkedHashMap<>();
+        blocksByIndex.forEach((index, block) -> blocks.put(ranges.get(index), block));
+        return blocks;
+    }
+
+    long getFetchedByteCount() {
+        return fetchedByteCount.sum();
+    }
+
+    @Override
+    public int getTaskCount() {
+        return ranges.size();
+    }
+
+    @Override
+    public boolean isDone(int index) {
+        return blocksByIndex.containsKey(index);
+    }
+
+    @Override
+    public List<SortAttempt> assignTasks(List<Integer> indexes, JobState state) {
+        Map<Integer, WorkerStatus> workers = new TreeMap<>();
+        cluster.membership().getWorkers().stream()
+                .filter(worker ->
+                        worker.isWritable() && !state.getAvoidedWorkerIds().contains(worker.id()))
+                .forEach(worker -> workers.put(worker.id(), worker));
+        if (workers.isEmpty()) {
+            state.clearAvoidedWorkers();
+            state.postponeAssignment(new ArimadbException(ErrorCode.UNAVAILABLE, "no worker can sort"));
+            return List.of();
+        }
+        if (sources == null) {
+            sources = new BlockSources(
+                    cluster, table, new KeyRangeSet(Lists.transform(ranges, TableRange::keys)), cluster.getWorkers());
+        }
+        Map<Integer, Deque<Integer>> queues = new TreeMap<>();
+        indexes.forEach(index -> queues.computeIfAbsent(plannedWorkerIds.get(index), _ -> new ArrayDeque<>())
+                .add(index));
+        List<SortAttempt> attempts = new ArrayList<>();
+        for (WorkerStatus worker : workers.values()) {
+            // More batches than cores, so that fetching overlaps sorting.
+            Deque<Integer> queue = queues.getOrDefault(worker.id(), new ArrayDeque<>());
+            while (!queue.isEmpty() && busyWorkerIds.count(worker.id()) < worker.coreCount() + 2) {
+                attempts.add(new SortAttempt(worker.id(), takeBatch(queue), sources));
+            }
+        }
+        for (WorkerStatus worker : workers.values()) {
+            if (busyWorkerIds.count(worker.id()) <= worker.coreCount()) {
+                BlockSources current = sources;
+                queues.entrySet().stream()
+                        .filter(queue -> !queue.getValue().isEmpty())
+                        .filter(queue -> !workers.containsKey(queue.getKey())
+                                || !ranges.get(queue.getValue().getLast()).isPlaced())
+                        .map(Map.Entry::getValue)
+                        .max(Comparator.comparingInt(Deque::size))
+                        .ifPresent(queue ->
+                                attempts.add(new SortAttempt(worker.id(), takeBatch(queue.reversed()), current)));
+            }
+        }
+        return attempts;
+    }
+
+    private List<Integer> takeBatch(Deque<Integer> queue) {
+        List<Integer> batch = new ArrayList<>();
+        long rowCount = 0;
+        do {
+            rowCount += ranges.get(queue.getFirst()).rowCount();
+            batch.add(queue.removeFirst());
+        } while (!queue.isEmpty()
+                && batch.size() < MAX_BATCH_RANGE_COUNT
+                && (rowCount + ranges.get(queue.getFirst()).rowCount()) * rowBytes <= BATCH_BYTES);
+        Collections.sort(batch);
+        return batch;
+    }
+
+    private final class SortAttempt implements Attempt<SortRangesResponse> {
+        private final int workerId;
+        private final List<Integer> indexes;
+        private final BlockSources batchSources;
+
+        /** Each attempt has its own block ids, since rows with equal keys can arrive in another order. */
+        private final int firstSequence = blockCount;
+
+        SortAttempt(int workerId, List<Integer> indexes, BlockSources batchSources) {
+            this.workerId = workerId;
+            this.indexes = indexes;
+            this.batchSources = batchSources;
+            blockCount += indexes.size();
+            busyWorkerIds.add(workerId);
+        }
+
+        @Override
+        public int getWorkerId() {
+            return workerId;
+        }
+
+        @Override
+        public List<Integer> getTaskIndexes() {
+            return indexes;
+        }
+
+        @Override
+        public ListenableFuture<SortRangesResponse> startCall() {
+            return Futures.submitAsync(
+                    () -> cluster.client().startCall(workerId, stub -> stub.sortRanges(createRequest())),
+                    cluster.getScheduler().getExecutor());
+        }
+
+        @Override
+        public void acceptResult(SortRangesResponse response, long elapsedNanos) {
+            busyWorkerIds.remove(workerId);
+            finishedCount++;
+            finishedNanos += elapsedNanos;
+            fetchedByteCount.add(response.getFetchedByteCount());
+            for (int i = 0; i < indexes.size(); i++) {
+                blocksByIndex.putIfAbsent(indexes.get(i), response.getBlocks(i));
+            }
+        }
+
+        @Override
+        public void acceptFailure(ArimadbException failure) {
+            busyWorkerIds.remove(workerId);
+            sources = null;
+        }
+
+        @Override
+        public void markAsStraggler() {
+            sources = null;
+        }
+
+        @Override
+        public long getHedgeDelayNanos(long elapsedNanos) {
+            if (!cluster.membership().isLive(workerId)) {
+                return 0;
+            }
+            return finishedCount == 0
+                    ? FIRST_HEDGE_DELAY_NANOS
+                    : MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_FACTOR * finishedNanos / finishedCount;
+        }
+
+        private SortRangesRequest createRequest() {
+            List<TableRange> batch = Lists.transform(indexes, ranges::get);
+            BlockSources.Selection selection =
+                    batchSources.selectForReader(workerId, new KeyRangeSet(Lists.transform(batch, TableRange::keys)));
+            SortRangesRequest.Builder request = SortRangesRequest.newBuilder()
+                    .setQueueKey(TableClusterer.getQueueKey(table))
+                    .setWorkerId(workerId)
+                    .addAllSources(selection.sources())
+                    .setTombstones(selection.tombstones())
+                    .addAllColumnTypeCodes(Lists.transform(table.schema().getColumnTypes(), ColumnType::getCode))
+                    .setKeyColumnIndex(table.schema().timeColumnIndex())
+                    .setRowBytes(rowBytes);
+            for (int i = 0; i < batch.size(); i++) {
+                request.addRangesBuilder()
+                        .setKeys(BlockMessages.toMessage(batch.get(i).keys()))
+                        .setRowCount((int) batch.get(i).rowCount())
+                        .setBlockId(BlockMessages.toMessage(new BlockId(transactionId, firstSequence + i)));
+            }
+            return request.build();
+        }
+    }
+}

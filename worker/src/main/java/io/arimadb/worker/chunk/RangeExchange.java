@@ -1,0 +1,111 @@
+package io.arimadb.worker.chunk;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+
+/** The receiving side of a redistribution: pulls the slices of key ranges from this worker's blocks and from its peers'. */
+record RangeExchange(BlockSliceReader sliceReader, RowFetcher fetcher, FairExecutor executor, MemoryBudget budget) {
+    /** A batch waits only for batches that are running, and its caller can cancel it, so this is a safeguard. */
+    private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
+
+    /** A tombstone as a message and in an index. Slices cut at its ends have headers of about the same size. */
+    private static final long BYTES_PER_TOMBSTONE = 256;
+
+    /** The slices of one range, of which {@code remoteByteCount} came from other workers. */
+    record Slices(int rangeIndex, List<ByteString> parts, long remoteByteCount) {
+        /** Passes a reader of each part to {@code decoder}, which returns its row count, and checks the total. */
+        void decodeParts(ByteWriter buffer, int expectedRowCount, ToIntFunction<ByteReader> decoder) {
+            long rowCount = 0;
+            for (ByteString part : parts) {
+                buffer.reserve(part.size());
+                part.copyTo(buffer.getBytes(), 0);
+                ByteReader input = new ByteReader(buffer.getBytes(), 0, part.size());
+                while (input.hasRemaining()) {
+                    rowCount += decoder.applyAsInt(input);
+                }
+            }
+            checkState(
+                    rowCount == expectedRowCount,
+                    "fetched %s rows for a range, expected %s",
+                    rowCount,
+                    expectedRowCount);
+        }
+    }
+
+    /** Waits for {@code byteCount} bytes for the rows of {@code template}, and for those that its tombstones need. */
+    MemoryBudget.Reservation reserveMemory(FetchRowsRequest template, long byteCount) {
+        long totalBytes =
+                byteCount + BYTES_PER_TOMBSTONE * template.getTombstones().getVersionsCount();
+        // A batch cannot be split further, and must run even on a small heap.
+        return budget.reserveBytes(
+                template.getQueueKey(),
+                "a redistribution",
+                Math.min(totalBytes, budget.getMaxShareBytes() / 2),
+                QUEUE_TIMEOUT);
+    }
+
+    /**
+     * Fetches the ranges of {@code template}, and applies {@code consumer} to each on the executor.
+     *
+     * @param workerId this worker, which reads directly the sources that list it first
+     */
+    <T> List<T> processRanges(
+            FetchRowsRequest template, List<BlockSource> sources, int workerId, Function<Slices, T> consumer) {
+        Map<Boolean, List<BlockSource>> sourcesByLocality =
+                sources.stream().collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == workerId));
+        List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
+        try {
+            return fetchAndConsume(template, localSources, sourcesByLocality.getOrDefault(false, List.of()), consumer);
+        } catch (ArimadbException e) {
+            if (!e.isRetryable() || localSources.isEmpty()) {
+                throw e;
+            }
+            // A local block may be corrupt or missing, and a fetch falls back on its other replicas.
+            return fetchAndConsume(template, List.of(), sources, consumer);
+        }
+    }
+
+    private <T> List<T> fetchAndConsume(
+            FetchRowsRequest template,
+            List<BlockSource> localSources,
+            List<BlockSource> remoteSources,
+            Function<Slices, T> consumer) {
+        BufferLease lease = new BufferLease();
+        List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
+        int remoteCount = responses.size();
+        for (BlockSource source : localSources) {
+            responses.add(sliceReader.fetchRows(
+                    template.toBuilder().addAllBlocks(source.getBlocksList()).build(), lease));
+        }
+        List<Callable<T>> tasks = new ArrayList<>();
+        for (int index = 0; index < template.getRangesCount(); index++) {
+            int rangeIndex = index;
+            List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
+            long remoteByteCount = parts.subList(0, remoteCount).stream()
+                    .mapToLong(ByteString::size)
+                    .sum();
+            tasks.add(() -> consumer.apply(new Slices(rangeIndex, parts, remoteByteCount)));
+        }
+        List<T> results = executor.callAll(template.getQueueKey(), tasks);
+        lease.releaseBuffers();
+        return results;
+    }
+}
