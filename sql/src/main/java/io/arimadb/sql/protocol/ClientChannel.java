@@ -9,11 +9,6 @@ import java.net.Socket;
 
 /** Both directions of a client's connection, used only by that connection's thread. */
 public record ClientChannel(MessageReader reader, MessageWriter writer) {
-    public static ClientChannel of(Socket socket) throws IOException {
-        return new ClientChannel(
-                new MessageReader(socket.getInputStream()), new MessageWriter(socket.getOutputStream()));
-    }
-
     /** Sends an error or a notice at once. */
     public void sendReport(Severity severity, String sqlState, String message) {
         writer.beginMessage(

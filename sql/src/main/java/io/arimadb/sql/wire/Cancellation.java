@@ -20,6 +20,7 @@ final class Cancellation {
     private final Runnable overdueAction;
     private long statementNumber;
     private boolean isRunning;
+    private long startNanos;
     private @Nullable Future<?> timeoutTask;
     private @Nullable Future<?> overdueTask;
     private @Nullable String reason;
@@ -38,6 +39,7 @@ final class Cancellation {
     synchronized void startStatement(Duration timeout) {
         stopTimeout();
         isRunning = true;
+        startNanos = System.nanoTime();
         long number = ++statementNumber;
         if (timeout.isPositive()) {
             timeoutTask = timer.schedule(() -> expireTimeout(number), timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -57,6 +59,10 @@ final class Cancellation {
         Optional<String> result = Optional.ofNullable(reason);
         reason = null;
         return result;
+    }
+
+    synchronized boolean hasRunFor(Duration duration) {
+        return isRunning && System.nanoTime() - startNanos >= duration.toNanos();
     }
 
     synchronized void cancelStatement(String cancelReason) {

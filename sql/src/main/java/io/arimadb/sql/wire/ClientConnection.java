@@ -1,5 +1,6 @@
 package io.arimadb.sql.wire;
 
+import io.arimadb.sql.protocol.MessageReader;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteStreams;
 import io.arimadb.common.ArimadbException;
@@ -44,6 +45,7 @@ final class ClientConnection {
     private final Backend backend;
     private final SessionRegistry sessions;
     private Socket transport;
+    private ClientInput input;
     private ClientChannel channel;
 
     ClientConnection(
@@ -54,10 +56,15 @@ final class ClientConnection {
         this.tls = tls;
         this.backend = backend;
         this.sessions = sessions;
-        this.transport = socket;
-        this.channel = ClientChannel.of(socket);
+        setTransport(socket);
         socket.setTcpNoDelay(true);
         socket.setKeepAlive(true);
+    }
+
+    private void setTransport(Socket newTransport) throws IOException {
+        transport = newTransport;
+        input = new ClientInput(transport);
+        channel = new ClientChannel(new MessageReader(input), new MessageWriter(transport.getOutputStream()));
     }
 
     void serveClient() throws IOException {
@@ -90,9 +97,8 @@ final class ClientConnection {
                 return Optional.empty();
             } else if (code == TLS_REQUEST && tls != null && !isEncrypted()) {
                 transport.getOutputStream().write('S');
-                transport = tls.upgradeSocket(socket);
                 // Plaintext that arrived behind the request is dropped with the old channel's buffer.
-                channel = ClientChannel.of(transport);
+                setTransport(tls.upgradeSocket(socket));
             } else if (code == TLS_REQUEST || code == GSS_ENCRYPTION_REQUEST) {
                 transport.getOutputStream().write('N');
             } else {
@@ -139,8 +145,9 @@ final class ClientConnection {
     }
 
     private void runSession(User user, Settings settings) {
-        SessionHandle handle = new SessionHandle(user.identity(), socket, channel.writer(), backend.timer());
+        SessionHandle handle = new SessionHandle(user.identity(), socket, input, channel.writer(), backend.timer());
         SessionRegistry.CancelKey key = sessions.registerSession(user, handle);
+        Future<?> disconnectionChecks = handle.scheduleDisconnectionChecks();
         try (Session session = new Session(
                 backend,
                 channel,
@@ -159,6 +166,7 @@ final class ClientConnection {
         } catch (ConnectionException e) {
             throw handle.explainFailure(e).map(ConnectionException::new).orElse(e);
         } finally {
+            disconnectionChecks.cancel(false);
             sessions.removeSession(key);
         }
     }

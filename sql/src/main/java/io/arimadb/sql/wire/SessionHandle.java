@@ -1,5 +1,6 @@
 package io.arimadb.sql.wire;
 
+import java.util.concurrent.Future;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -23,15 +24,17 @@ final class SessionHandle {
     /** The time for a terminated session to send its last error. */
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
 
+    private static final Duration DISCONNECTION_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final String ACTIVE_STATE = "active";
 
     private final UserIdentity user;
     private final Socket socket;
+    private final ClientInput input;
     private final InetSocketAddress clientAddress;
     private final ScheduledExecutorService timer;
     private final Cancellation cancellation;
     private final Instant startTime = Instant.now();
-    private volatile boolean isTerminated;
+    private volatile @Nullable String terminationReason;
     private String applicationName = "";
     private String state = "idle";
     private String query = "";
@@ -40,9 +43,10 @@ final class SessionHandle {
     private @Nullable Instant queryStartTime;
 
     /** Must be called on the session's thread. */
-    SessionHandle(UserIdentity user, Socket socket, MessageWriter writer, ScheduledExecutorService timer) {
+    SessionHandle(UserIdentity user, Socket socket, ClientInput input, MessageWriter writer, ScheduledExecutorService timer) {
         this.user = user;
         this.socket = socket;
+        this.input = input;
         this.clientAddress = new InetSocketAddress(socket.getInetAddress(), socket.getPort());
         this.timer = timer;
         this.cancellation = new Cancellation(timer, () -> {
@@ -91,31 +95,47 @@ final class SessionHandle {
 
     /** Limits each later wait for the client's bytes. Zero means no limit. */
     void setIdleTimeout(Duration timeout) {
-        try {
-            socket.setSoTimeout((int) Math.min(timeout.toMillis(), Integer.MAX_VALUE));
-        } catch (IOException e) {
-            throw new ConnectionException(e);
+        input.setTimeout(timeout);
+    }
+
+    /** Until the result is canceled, terminates the session if its client disconnects during a long statement. */
+    Future<?> scheduleDisconnectionChecks() {
+        long intervalMillis = DISCONNECTION_CHECK_INTERVAL.toMillis();
+        return timer.scheduleWithFixedDelay(
+                () -> {
+                    if (terminationReason == null && cancellation.hasRunFor(DISCONNECTION_CHECK_INTERVAL)) {
+                        Thread.startVirtualThread(this::terminateIfDisconnected);
+                    }
+                },
+                intervalMillis,
+                intervalMillis,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private void terminateIfDisconnected() {
+        if (input.isDisconnected() && terminationReason == null) {
+            terminateSession("client disconnection");
         }
     }
 
     /** Wakes the session's thread, whether it runs a statement, reads or writes. */
-    void terminateSession() {
-        isTerminated = true;
-        cancellation.cancelStatement("administrator command");
+    void terminateSession(String reason) {
+        terminationReason = reason;
+        cancellation.cancelStatement(reason);
         ConnectionListener.closeQuietly(socket::shutdownInput);
         var _ = timer.schedule(
                 () -> ConnectionListener.closeQuietly(socket), CLOSE_DELAY.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     void checkNotTerminated() {
-        if (isTerminated) {
+        if (terminationReason != null) {
             throw new ConnectionException(createTerminationError());
         }
     }
 
     /** Returns the error to send if {@code failure} is the effect of a termination or of the idle timeout. */
     Optional<ArimadbException> explainFailure(ConnectionException failure) {
-        if (isTerminated) {
+        if (terminationReason != null) {
             return Optional.of(createTerminationError());
         }
         return failure.getCause() instanceof SocketTimeoutException
@@ -126,7 +146,7 @@ final class SessionHandle {
                 : Optional.empty();
     }
 
-    private static ArimadbException createTerminationError() {
-        return new ArimadbException(ErrorCode.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    private ArimadbException createTerminationError() {
+        return new ArimadbException(ErrorCode.ADMIN_SHUTDOWN, "terminating connection due to " + terminationReason);
     }
 }

@@ -126,7 +126,7 @@ final class SessionRegistry {
                                 .formatted(entry.session.getUser().name(), processId));
             }
             if (terminate) {
-                entry.session.terminateSession();
+                entry.session.terminateSession("administrator command");
             } else {
                 entry.session.getCancellation().cancelStatement("user request");
             }

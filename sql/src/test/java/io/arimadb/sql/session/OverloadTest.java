@@ -92,6 +92,20 @@ class OverloadTest extends SqlTestBase {
     }
 
     @Test
+    void statementEndsWhenItsClientDisconnects() throws SQLException {
+        execute(analyst, "CREATE TABLE t (ts bigint)");
+        String activity = "SELECT state FROM pg_stat_activity WHERE query LIKE 'INSERT%' AND pid = "
+                + analyst.unwrap(PGConnection.class).getBackendPID();
+        Thread.startVirtualThread(new FutureTask<>(() -> execute(
+                analyst,
+                "INSERT INTO t SELECT sum((a + b) % 7) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b")));
+        await().atMost(TIMEOUT).until(() -> queryRows(activity).contains("active"));
+        analyst.abort(Runnable::run);
+        await().atMost(TIMEOUT).until(() -> queryRows(activity).isEmpty());
+        assertThat(queryRows("SELECT * FROM t")).isEmpty();
+    }
+
+    @Test
     void canceledSessionWhoseClientDoesNotReadIsClosed() throws SQLException {
         PGConnection client = analyst.unwrap(PGConnection.class);
         String activity = "SELECT state FROM pg_stat_activity WHERE pid = " + client.getBackendPID();
@@ -128,11 +142,12 @@ class OverloadTest extends SqlTestBase {
         execute("BEGIN; DECLARE c CURSOR FOR SELECT g * 2 FROM generate_series(1, 1000000) g");
         execute(analyst, "SET statement_timeout = '1s'");
         // This search is quadratic, and DuckDB checks for an interrupt only after a chunk of 2,048 rows.
+        // Their 400 MB stay below the memory limit, which would otherwise race with the timeout.
         assertSqlError(
                 "57014",
                 () -> execute(
                         analyst,
-                        "SELECT strpos(repeat('a', 1000000) || g, repeat('a', 500000) || 'b') FROM generate_series(1, 2048) g"));
+                        "SELECT strpos(repeat('a', 200000) || g, repeat('a', 100000) || 'b') FROM generate_series(1, 2048) g"));
         execute(analyst, "RESET statement_timeout");
         assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
         assertThat(queryRows("FETCH 5000 FROM c")).hasSize(5000);

@@ -1,0 +1,73 @@
+package io.arimadb.sql.wire;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/** A client's byte stream, in which another thread can look ahead for the end while the session's thread is busy. */
+final class ClientInput extends InputStream {
+    /** The end of a stream is not found behind more pipelined messages than this. */
+    private static final int MAX_LOOKAHEAD_BYTES = 64 << 10;
+
+    private static final int LOOKAHEAD_TIMEOUT_MILLIS = 1;
+
+    private final Socket socket;
+    private final BufferedInputStream input;
+    private final Lock lock = new ReentrantLock();
+    private volatile int timeoutMillis;
+
+    ClientInput(Socket socket) throws IOException {
+        this.socket = socket;
+        input = new BufferedInputStream(socket.getInputStream());
+    }
+
+    /** Limits each later wait for the client's bytes. Zero means no limit. */
+    void setTimeout(Duration timeout) {
+        timeoutMillis = (int) Math.min(timeout.toMillis(), Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] target = new byte[1];
+        return read(target, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(target[0]);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int maxCount) throws IOException {
+        lock.lock();
+        try {
+            socket.setSoTimeout(timeoutMillis);
+            return input.read(target, offset, maxCount);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns whether the connection has ended. It consumes nothing, and returns false while another thread reads. */
+    boolean isDisconnected() {
+        if (!lock.tryLock()) {
+            return false;
+        }
+        try {
+            socket.setSoTimeout(LOOKAHEAD_TIMEOUT_MILLIS);
+            input.mark(MAX_LOOKAHEAD_BYTES);
+            try {
+                return input.readNBytes(MAX_LOOKAHEAD_BYTES).length < MAX_LOOKAHEAD_BYTES;
+            } finally {
+                input.reset();
+                socket.setSoTimeout(timeoutMillis);
+            }
+        } catch (SocketTimeoutException _) {
+            return false;
+        } catch (IOException _) {
+            return true;
+        } finally {
+            lock.unlock();
+        }
+    }
+}
