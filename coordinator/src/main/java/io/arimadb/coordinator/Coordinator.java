@@ -1,5 +1,6 @@
 package io.arimadb.coordinator;
 
+import java.nio.file.Path;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
@@ -34,6 +35,7 @@ import java.util.Optional;
 public final class Coordinator implements AutoCloseable {
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private final MemoryBudget memoryBudget = MemoryBudget.createForProcess();
+    private final Path dataDirectory;
     private final RaftCatalog catalog;
     private final HeartbeatMembership membership;
     private final ReplicatedTables tables;
@@ -41,6 +43,7 @@ public final class Coordinator implements AutoCloseable {
     private final CatalogFitService fits;
 
     private Coordinator(CoordinatorConfig config) {
+        dataDirectory = config.dataDirectory();
         try {
             RpcChannels channels = new RpcChannels(config.tls());
             closeActions.push(channels::close);
@@ -99,6 +102,10 @@ public final class Coordinator implements AutoCloseable {
 
     public List<CoordinatorRow> getCoordinators() {
         return catalog.getCoordinators();
+    }
+
+    public Path getDataDirectory() {
+        return dataDirectory;
     }
 
     public Catalog getCatalog() {

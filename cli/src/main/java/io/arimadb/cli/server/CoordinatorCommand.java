@@ -115,7 +115,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             String description = "coordinator " + index + " with SQL on " + new NodeAddress(config.bindHost(), sqlPort);
             return new NodeOptions.RunningNode(
                     description,
-                    () -> checkHealth(coordinator),
+                    () -> checkHealth(coordinator, sqlServer),
                     () -> {
                         try (coordinator) {
                             sqlServer.close();
@@ -180,12 +180,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 .toList();
     }
 
-    /** A coordinator is healthy if its catalog has no fault and it can complete a linearizable read. */
-    private static Health checkHealth(Coordinator coordinator) {
+    /** A coordinator is healthy if its catalog and query processes have no fault and it can complete a linearizable read. */
+    private static Health checkHealth(Coordinator coordinator, SqlServer sqlServer) {
         try (TaskGroup<CatalogState> group = new TaskGroup<>()) {
             group.start(coordinator.getCatalog()::read);
             Future<CatalogState> read = group.pollFinished(HEALTH_TIMEOUT);
-            Optional<String> fault = coordinator.findFault();
+            Optional<String> fault = coordinator.findFault().or(sqlServer::findFault);
             if (fault.isPresent()) {
                 return Health.of(fault.get());
             }

@@ -1,5 +1,7 @@
 package io.arimadb.sql.engine;
 
+import java.util.Optional;
+import java.nio.file.Path;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -34,7 +36,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
     private final Coordinator coordinator;
     private final MemoryBudget budget;
-    private final QueryProcessPool processes = new QueryProcessPool(QueryProcessMain.class);
+    private final QueryProcessPool processes;
 
     private final Cache<QueryText, QueryPlan> permanentPlans = CacheBuilder.newBuilder()
             .maximumWeight(PLAN_CACHE_CHARS)
@@ -44,7 +46,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
     private record QueryText(String sql, List<PgType> parameterTypes) {}
 
-    public DuckDbQueryEngine(Coordinator coordinator, MemoryBudget budget) {
+    public DuckDbQueryEngine(Coordinator coordinator, MemoryBudget budget, Path dataDirectory) {
+        processes = new QueryProcessPool(
+                QueryProcessMain.class, Path.of(System.getProperty("java.io.tmpdir")), dataDirectory);
         this.budget = budget;
         this.coordinator = coordinator;
     }
@@ -62,6 +66,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
             }
         }
         return new PlannedQuery(sql, plan);
+    }
+
+    @Override
+    public Optional<String> findFault() {
+        return processes.findFault();
     }
 
     @Override

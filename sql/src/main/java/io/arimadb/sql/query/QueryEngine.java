@@ -1,5 +1,6 @@
 package io.arimadb.sql.query;
 
+import java.util.Optional;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
 
@@ -13,6 +14,9 @@ public interface QueryEngine extends AutoCloseable {
      * @param parameterTypes the types that the client declared; missing and {@link PgType#UNKNOWN} entries are inferred
      */
     PreparedQuery prepare(String sql, List<PgType> parameterTypes, QueryContext context);
+
+    /** Describes why queries cannot run, if so. It does not block. */
+    Optional<String> findFault();
 
     @Override
     void close();

@@ -1,5 +1,6 @@
 package io.arimadb.sql.server;
 
+import java.util.Optional;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.sql.SqlServerConfig;
@@ -21,7 +22,7 @@ public final class SqlServer implements AutoCloseable {
     public static SqlServer start(Coordinator coordinator, SqlServerConfig config) {
         MemoryBudget budget = coordinator.getMemoryBudget();
         Backend backend = Backend.create(
-                coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator, budget), budget);
+                coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator, budget, coordinator.getDataDirectory()), budget);
         try {
             return new SqlServer(backend, new ConnectionListener(config, backend));
         } catch (RuntimeException e) {
@@ -32,6 +33,11 @@ public final class SqlServer implements AutoCloseable {
 
     public int getPort() {
         return listener.getPort();
+    }
+
+    /** Describes why queries cannot run, if so. It does not block. */
+    public Optional<String> findFault() {
+        return backend.engine().findFault();
     }
 
     @Override

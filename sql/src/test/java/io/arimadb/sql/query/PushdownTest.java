@@ -1,5 +1,6 @@
 package io.arimadb.sql.query;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -52,7 +53,7 @@ class PushdownTest {
 
     @BeforeAll
     static void startEngine() {
-        engine = new DuckDbQueryEngine(null, new MemoryBudget(1 << 30));
+        engine = new DuckDbQueryEngine(null, new MemoryBudget(1 << 30), Path.of("target"));
     }
 
     @AfterAll

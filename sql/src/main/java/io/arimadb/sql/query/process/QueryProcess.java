@@ -30,14 +30,26 @@ final class QueryProcess {
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
     private static final Pattern RESIDENT_KIB = Pattern.compile("VmRSS:\\s*(\\d+)");
 
-    private final Path directory;
+    private final Path socketDirectory;
+    private final Path libraryDirectory;
     private final Process process;
     private volatile long residentMib;
     private volatile @Nullable ArimadbException killReason;
 
-    /** Starts {@code mainClass} with this JVM's class path. */
-    QueryProcess(Class<?> mainClass) throws IOException {
-        directory = Files.createTempDirectory("arimadb-query-");
+    /**
+     * Starts {@code mainClass} with this JVM's class path.
+     *
+     * @param socketParent gets a private directory for the process's socket
+     * @param libraryParent gets a private directory, from which the process loads DuckDB's native library
+     */
+    QueryProcess(Class<?> mainClass, Path socketParent, Path libraryParent) throws IOException {
+        socketDirectory = Files.createTempDirectory(Files.createDirectories(socketParent), "arimadb-query-");
+        try {
+            libraryDirectory = Files.createTempDirectory(Files.createDirectories(libraryParent), "arimadb-library-");
+        } catch (IOException e) {
+            QueryServer.deleteDirectory(socketDirectory);
+            throw e;
+        }
         List<String> command = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
@@ -48,8 +60,9 @@ final class QueryProcess {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-CreateCoredumpOnCrash",
                 "-XX:-UsePerfData",
-                "-XX:ErrorFile=" + directory.resolve("crash.log"),
-                "-Djava.io.tmpdir=" + directory,
+                "-XX:ErrorFile=" + socketDirectory.resolve("crash.log"),
+                "-Djava.io.tmpdir=" + libraryDirectory,
+                "-D" + QueryServer.SOCKET_DIRECTORY_PROPERTY + "=" + socketDirectory,
                 "-cp",
                 System.getProperty("java.class.path"),
                 mainClass.getName());
@@ -59,13 +72,18 @@ final class QueryProcess {
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
         } catch (IOException e) {
-            QueryServer.deleteDirectory(directory);
+            deleteDirectories();
             throw e;
         }
     }
 
     Path getSocketPath() {
-        return directory.resolve(QueryServer.SOCKET_NAME);
+        return socketDirectory.resolve(QueryServer.SOCKET_NAME);
+    }
+
+    /** Returns false before the process listens, and after a cleanup of the temporary directory. */
+    boolean hasSocket() {
+        return Files.exists(getSocketPath());
     }
 
     boolean isAlive() {
@@ -111,7 +129,12 @@ final class QueryProcess {
     void closeProcess() {
         process.destroyForcibly();
         var _ = Futures.getUnchecked(process.onExit());
-        QueryServer.deleteDirectory(directory);
+        deleteDirectories();
+    }
+
+    private void deleteDirectories() {
+        QueryServer.deleteDirectory(socketDirectory);
+        QueryServer.deleteDirectory(libraryDirectory);
     }
 
     /** Returns the error of a statement whose connection failed with {@code cause}. */

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.process;
 
+import java.nio.file.Path;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
@@ -44,7 +45,7 @@ public final class QueryProcessPool implements AutoCloseable {
     /** A free process of this size is replaced, since native allocators do not return all memory. */
     private static final int MAX_IDLE_RESIDENT_MIB = QueryProcess.MAX_RESIDENT_MIB / 2;
 
-    private final Class<?> mainClass;
+    private final QueryProcessLauncher launcher;
     private final int maxProcessCount;
     private final List<Member> members = new ArrayList<>();
 
@@ -60,14 +61,27 @@ public final class QueryProcessPool implements AutoCloseable {
     private static final class Member {
         final QueryProcess process;
         final List<Lease> leases = new ArrayList<>();
+        final long startNanos = System.nanoTime();
         boolean isReady;
+        /** Its socket has been deleted. It serves its open statements, and does not count toward the pool's size. */
+        boolean isDraining;
 
         Member(QueryProcess process) {
             this.process = process;
         }
 
         boolean isUsable() {
-            return isReady && process.isAlive() && leases.stream().noneMatch(lease -> lease.isCanceled);
+            return isReady && !isDraining && process.isAlive() && leases.stream().noneMatch(lease -> lease.isCanceled);
+        }
+
+        boolean hasEnded() {
+            return !process.isAlive()
+                    || (isDraining && leases.isEmpty())
+                    || (!isReady && System.nanoTime() - startNanos > QUEUE_TIMEOUT.toNanos());
+        }
+
+        void checkSocket() {
+            isDraining |= isReady && !process.hasSocket();
         }
 
         boolean isFree() {
@@ -127,8 +141,8 @@ public final class QueryProcessPool implements AutoCloseable {
     }
 
     /** Starts processes of {@code mainClass}, which calls {@link QueryServer#serveStatements}, in the background. */
-    public QueryProcessPool(Class<?> mainClass) {
-        this.mainClass = mainClass;
+    public QueryProcessPool(Class<?> mainClass, Path temporaryDirectory, Path dataDirectory) {
+        launcher = new QueryProcessLauncher(mainClass, temporaryDirectory, dataDirectory);
         // The heap is 30% of memory by default, so processes at their limit take another 45%.
         maxProcessCount =
                 Math.clamp(Math.round(Runtime.getRuntime().maxMemory() / 0x1p30), MIN_PROCESS_COUNT, MAX_PROCESS_COUNT);
@@ -142,10 +156,18 @@ public final class QueryProcessPool implements AutoCloseable {
             Optional<Member> own = findOwnProcess(user, readsTables);
             Optional<Member> chosen =
                     own.isPresent() ? own.filter(member -> member.canStart(readsTables)) : chooseProcess(user);
+            if (chosen.isPresent() && !chosen.get().process.hasSocket()) {
+                members.forEach(Member::checkSocket);
+                continue;
+            }
             if (chosen.isPresent()) {
                 Lease lease = new Lease(chosen.get(), user, readsTables);
                 chosen.get().leases.add(lease);
                 return lease;
+            }
+            Optional<String> fault = launcher.findFault();
+            if (fault.isPresent() && own.isEmpty()) {
+                throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, fault.get());
             }
             boolean isFull = own.map(member -> !member.hasSlot())
                     .orElseGet(() -> isAtMaximum() && members.stream().noneMatch(Member::hasSlot));
@@ -161,6 +183,11 @@ public final class QueryProcessPool implements AutoCloseable {
             }
         }
         throw new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator is shutting down");
+    }
+
+    /** Describes why new processes do not start, if so. */
+    public Optional<String> findFault() {
+        return launcher.findFault();
     }
 
     @Override
@@ -218,7 +245,11 @@ public final class QueryProcessPool implements AutoCloseable {
 
     /** Returns whether waiting would not bring another process. */
     private boolean isAtMaximum() {
-        return members.size() == maxProcessCount && members.stream().allMatch(member -> member.isReady);
+        return getPoolSize() == maxProcessCount && members.stream().allMatch(member -> member.isReady);
+    }
+
+    private long getPoolSize() {
+        return members.stream().filter(member -> !member.isDraining).count();
     }
 
     private synchronized void removeLease(Lease lease) {
@@ -231,15 +262,15 @@ public final class QueryProcessPool implements AutoCloseable {
         notifyAll();
     }
 
-    private void monitorProcesses() throws IOException {
+    private void monitorProcesses() {
         listProcessesToMeasure().forEach(QueryProcess::enforceMemoryLimit);
         List<Member> ended = removeEndedMembers();
         ended.forEach(member -> member.process.closeProcess());
         if (ended.stream().anyMatch(member -> !member.isReady)) {
-            throw new IOException("a query process exited during its start");
+            launcher.recordFailure("the process ended before it was ready; see the coordinator's log");
         }
         if (needsProcess()) {
-            addMember(new Member(new QueryProcess(mainClass)));
+            launcher.tryStartProcess().map(Member::new).ifPresent(this::addMember);
         }
     }
 
@@ -255,9 +286,10 @@ public final class QueryProcessPool implements AutoCloseable {
     }
 
     private synchronized List<Member> removeEndedMembers() {
+        members.forEach(Member::checkSocket);
         boolean hasSpare = members.stream().filter(Member::isFree).count() > 1;
         List<Member> ended = members.stream()
-                .filter(member -> !member.process.isAlive() || (hasSpare && member.isFree() && isOversized(member)))
+                .filter(member -> member.hasEnded() || (hasSpare && member.isFree() && isOversized(member)))
                 .toList();
         ended.forEach(member -> member.leases.forEach(lease -> restrictedUsers.add(lease.user)));
         members.removeAll(ended);
@@ -268,10 +300,11 @@ public final class QueryProcessPool implements AutoCloseable {
     private synchronized boolean needsProcess() {
         for (Member member : members) {
             if (!member.isReady) {
-                if (!Files.exists(member.process.getSocketPath())) {
+                if (!member.process.hasSocket()) {
                     return false;
                 }
                 member.isReady = true;
+                launcher.recordSuccess();
                 lastFreeNanos = System.nanoTime();
                 restrictedUsers.clear();
                 notifyAll();
@@ -280,12 +313,12 @@ public final class QueryProcessPool implements AutoCloseable {
         if (members.stream().anyMatch(Member::isFree)) {
             lastFreeNanos = System.nanoTime();
         } else if (System.nanoTime() - lastFreeNanos > GROWTH_DELAY.toNanos()) {
-            targetProcessCount = Math.clamp(members.size() + 1L, targetProcessCount, maxProcessCount);
+            targetProcessCount = Math.clamp(getPoolSize() + 1, targetProcessCount, maxProcessCount);
         }
         if (System.nanoTime() - creationNanos > SPARE_DELAY.toNanos()) {
             targetProcessCount = Math.max(targetProcessCount, MIN_PROCESS_COUNT);
         }
-        return members.size() < targetProcessCount;
+        return getPoolSize() < targetProcessCount;
     }
 
     private synchronized void addMember(Member member) {

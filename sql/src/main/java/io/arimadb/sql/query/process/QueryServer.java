@@ -21,9 +21,10 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The main loop of a query process. It listens in its temporary directory, which is private to it and its coordinator. */
+/** The main loop of a query process. It listens in a directory that is private to it and its coordinator. */
 public final class QueryServer {
     static final String SOCKET_NAME = "socket";
+    static final String SOCKET_DIRECTORY_PROPERTY = "arimadb.socketDirectory";
 
     private static final String WARM_UP_SQL = "SELECT json_serialize_sql($1::VARCHAR)::VARCHAR, [1.5], 1 FROM range(2)";
 
@@ -33,8 +34,9 @@ public final class QueryServer {
     public static void serveStatements(
             List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName)
             throws IOException {
-        Path directory = Path.of(System.getProperty("java.io.tmpdir"));
-        Thread.ofPlatform().daemon().start(() -> readCancellations(directory));
+        Path directory = Path.of(System.getProperty(SOCKET_DIRECTORY_PROPERTY));
+        Path libraryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+        Thread.ofPlatform().daemon().start(() -> readCancellations(List.of(directory, libraryDirectory)));
         List<ScalarFunction> allFunctions = ImmutableList.<ScalarFunction>builder()
                 .addAll(functions)
                 .add(ServedStatement.SIGNAL_SESSION)
@@ -47,7 +49,7 @@ public final class QueryServer {
         try (EmbeddedDatabase database = new EmbeddedDatabase(allFunctions, setupScript, sourcesByName);
                 ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             // The driver has extracted its native library here.
-            deleteFiles(directory);
+            deleteDirectory(libraryDirectory);
             try (RowCursor cursor =
                     database.executeQuery(WARM_UP_SQL, _ -> "SELECT 1", sourcesByName, ZoneOffset.UTC)) {
                 cursor.next();
@@ -64,16 +66,12 @@ public final class QueryServer {
 
     /** Deletes a query process's directory as far as possible. Both processes may do so at once. */
     static void deleteDirectory(Path directory) {
-        deleteFiles(directory);
+        Stream.ofNullable(directory.toFile().listFiles()).flatMap(Stream::of).forEach(File::delete);
         var _ = directory.toFile().delete();
     }
 
-    private static void deleteFiles(Path directory) {
-        Stream.ofNullable(directory.toFile().listFiles()).flatMap(Stream::of).forEach(File::delete);
-    }
-
     /** Halts at the end of standard input, which the kernel closes however the coordinator exits. */
-    private static void readCancellations(Path directory) {
+    private static void readCancellations(List<Path> directories) {
         try (DataInputStream input = new DataInputStream(System.in)) {
             while (true) {
                 ServedStatement.cancelStatement(input.readLong());
@@ -81,7 +79,7 @@ public final class QueryServer {
         } catch (IOException _) {
             // The coordinator has exited.
         }
-        deleteDirectory(directory);
+        directories.forEach(QueryServer::deleteDirectory);
         Runtime.getRuntime().halt(0);
     }
 }
