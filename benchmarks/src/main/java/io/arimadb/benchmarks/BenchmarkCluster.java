@@ -31,8 +31,20 @@ public final class BenchmarkCluster {
     @Mixin
     private ConnectionOptions connectionOptions = new ConnectionOptions();
 
-    private final Supplier<ProcessCluster> localCluster = Suppliers.memoize(() -> ProcessCluster.start(
-            new ClusterOptions(0, coordinatorCount, workerCount, null, null, chunkRows), LaunchSettings.DEFAULT));
+    private final Supplier<ProcessCluster> localCluster =
+            Suppliers.memoize(() -> startCluster(null, LaunchSettings.DEFAULT));
+
+    public boolean usesRunningCluster() {
+        return usesRunningCluster;
+    }
+
+    /** Starts a temporary cluster apart from the one of {@link #connect}. {@code --chunk-rows} overrides the default. */
+    public ProcessCluster startCluster(@Nullable Integer defaultChunkRows, LaunchSettings settings) {
+        return ProcessCluster.start(
+                new ClusterOptions(
+                        0, coordinatorCount, workerCount, null, null, chunkRows != null ? chunkRows : defaultChunkRows),
+                settings);
+    }
 
     public Connection connect() throws SQLException {
         return usesRunningCluster

@@ -39,6 +39,7 @@ public final class MemoryBudget {
         Metrics.gauge("arimadb.memory.budget.bytes", budget, measured -> measured.capacityBytes);
         Metrics.gauge("arimadb.memory.reserved.bytes", budget, MemoryBudget::getReservedBytes);
         Metrics.gauge("arimadb.memory.waiting", budget, MemoryBudget::getWaitingCount);
+        LiveHeapMetrics.registerMetrics(budget);
         return budget;
     }
 

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator;
 
-import java.nio.file.Path;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
@@ -25,6 +24,7 @@ import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.grpc.BindableService;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

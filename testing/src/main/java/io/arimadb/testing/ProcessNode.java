@@ -1,16 +1,29 @@
 package io.arimadb.testing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.base.Verify;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.LocalNode;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.server.Health;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** A coordinator or worker of a {@link ProcessCluster}, with the faults that a test can inject. */
 public final class ProcessNode {
+    private static final int METRICS_TIMEOUT_MILLIS = 2000;
+    private static final Pattern UNLABELED_METRIC = Pattern.compile("(?m)^(\\w+) ([-\\d.E]+)$");
+
     private final LocalNode node;
 
     ProcessNode(LocalNode node) {
@@ -38,6 +51,34 @@ public final class ProcessNode {
 
     public boolean isHealthy() {
         return Health.fetch(LocalCluster.HOST, getSpec().httpPort()).isHealthy();
+    }
+
+    /** Returns the metrics that have no labels, or empty if the process does not answer. */
+    public Optional<Map<String, Double>> fetchMetrics() {
+        try {
+            URLConnection connection = URI.create(
+                            "http://" + LocalCluster.HOST + ":" + getSpec().httpPort() + "/metrics")
+                    .toURL()
+                    .openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(METRICS_TIMEOUT_MILLIS);
+            connection.setReadTimeout(METRICS_TIMEOUT_MILLIS);
+            try (InputStream body = connection.getInputStream()) {
+                return Optional.of(UNLABELED_METRIC
+                        .matcher(new String(body.readAllBytes(), UTF_8))
+                        .results()
+                        .collect(toMap(match -> match.group(1), match -> Double.valueOf(match.group(2)))));
+            }
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Forces a full garbage collection, and returns whether the process ran it. */
+    boolean collectGarbage() {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        return node.findProcess()
+                .filter(process -> Programs.canRun(jcmd, Long.toString(process.pid()), "GC.run"))
+                .isPresent();
     }
 
     public long getPid() {

@@ -1,7 +1,5 @@
 package io.arimadb.sql.engine;
 
-import java.util.Optional;
-import java.nio.file.Path;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -19,8 +17,10 @@ import io.arimadb.sql.query.process.QueryProcessPool;
 import io.arimadb.sql.query.process.RemoteDatabase;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.type.PgType;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries with DuckDB, in child processes, as their parser and last stage. DuckDB stores no rows and fits no models. */

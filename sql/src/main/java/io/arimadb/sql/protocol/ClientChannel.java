@@ -4,8 +4,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
-import java.io.IOException;
-import java.net.Socket;
 
 /** Both directions of a client's connection, used only by that connection's thread. */
 public record ClientChannel(MessageReader reader, MessageWriter writer) {

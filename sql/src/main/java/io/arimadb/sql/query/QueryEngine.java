@@ -1,8 +1,8 @@
 package io.arimadb.sql.query;
 
-import java.util.Optional;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs SELECT, WITH, VALUES and TABLE statements. One thread-safe instance serves all sessions. */
 public interface QueryEngine extends AutoCloseable {

@@ -1,12 +1,12 @@
 package io.arimadb.sql.server;
 
-import java.util.Optional;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.engine.DuckDbQueryEngine;
 import io.arimadb.sql.session.Backend;
 import io.arimadb.sql.wire.ConnectionListener;
+import java.util.Optional;
 
 /** A coordinator's SQL endpoint, which speaks version 3 of the PostgreSQL protocol. */
 public final class SqlServer implements AutoCloseable {
@@ -22,7 +22,10 @@ public final class SqlServer implements AutoCloseable {
     public static SqlServer start(Coordinator coordinator, SqlServerConfig config) {
         MemoryBudget budget = coordinator.getMemoryBudget();
         Backend backend = Backend.create(
-                coordinator.getCatalog(), coordinator.getTables(), new DuckDbQueryEngine(coordinator, budget, coordinator.getDataDirectory()), budget);
+                coordinator.getCatalog(),
+                coordinator.getTables(),
+                new DuckDbQueryEngine(coordinator, budget, coordinator.getDataDirectory()),
+                budget);
         try {
             return new SqlServer(backend, new ConnectionListener(config, backend));
         } catch (RuntimeException e) {

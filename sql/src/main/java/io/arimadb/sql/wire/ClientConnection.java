@@ -1,6 +1,5 @@
 package io.arimadb.sql.wire;
 
-import io.arimadb.sql.protocol.MessageReader;
 import com.google.common.base.CharMatcher;
 import com.google.common.io.ByteStreams;
 import io.arimadb.common.ArimadbException;
@@ -11,6 +10,7 @@ import io.arimadb.sql.auth.ScramAuthenticator;
 import io.arimadb.sql.auth.ServerTls;
 import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.protocol.ConnectionException;
+import io.arimadb.sql.protocol.MessageReader;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.Payload;
 import io.arimadb.sql.protocol.ServerMessage;

@@ -1,6 +1,5 @@
 package io.arimadb.sql.wire;
 
-import java.util.concurrent.Future;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -8,13 +7,13 @@ import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.query.SessionActivity;
 import io.arimadb.sql.session.TransactionStatus;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,8 @@ final class SessionHandle {
     private @Nullable Instant queryStartTime;
 
     /** Must be called on the session's thread. */
-    SessionHandle(UserIdentity user, Socket socket, ClientInput input, MessageWriter writer, ScheduledExecutorService timer) {
+    SessionHandle(
+            UserIdentity user, Socket socket, ClientInput input, MessageWriter writer, ScheduledExecutorService timer) {
         this.user = user;
         this.socket = socket;
         this.input = input;

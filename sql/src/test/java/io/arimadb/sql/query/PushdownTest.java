@@ -1,6 +1,5 @@
 package io.arimadb.sql.query;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -19,6 +18,7 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

@@ -96,9 +96,11 @@ class OverloadTest extends SqlTestBase {
         execute(analyst, "CREATE TABLE t (ts bigint)");
         String activity = "SELECT state FROM pg_stat_activity WHERE query LIKE 'INSERT%' AND pid = "
                 + analyst.unwrap(PGConnection.class).getBackendPID();
-        Thread.startVirtualThread(new FutureTask<>(() -> execute(
-                analyst,
-                "INSERT INTO t SELECT sum((a + b) % 7) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b")));
+        Thread.startVirtualThread(
+                new FutureTask<>(
+                        () -> execute(
+                                analyst,
+                                "INSERT INTO t SELECT sum((a + b) % 7) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b")));
         await().atMost(TIMEOUT).until(() -> queryRows(activity).contains("active"));
         analyst.abort(Runnable::run);
         await().atMost(TIMEOUT).until(() -> queryRows(activity).isEmpty());

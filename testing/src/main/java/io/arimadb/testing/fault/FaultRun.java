@@ -7,11 +7,13 @@ import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.cluster.Role;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.testing.HeapAuditor;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.TestLaunchSettings;
 import io.arimadb.testing.history.History;
 import io.arimadb.testing.history.HistoryChecker;
 import io.arimadb.testing.history.Verdict;
+import io.arimadb.testing.history.Violation;
 import io.arimadb.testing.history.Workload;
 import io.arimadb.testing.history.WorkloadOptions;
 import java.io.IOException;
@@ -35,6 +37,7 @@ public final class FaultRun {
 
     private final WorkloadOptions options;
     private final FaultOptions faults;
+    private final List<Violation> heapViolations = new ArrayList<>();
 
     private FaultRun(WorkloadOptions options, FaultOptions faults) {
         this.options = options;
@@ -49,7 +52,8 @@ public final class FaultRun {
         try (ProcessCluster reference = ProcessCluster.start(
                 new ClusterOptions(0, 1, REFERENCE_WORKER_COUNT, 2, null, run.getChunkRows()),
                 run.new InstallationSettings())) {
-            return HistoryChecker.checkHistory(history, reference.getEndpoint(), faults.installation() == null);
+            return HistoryChecker.checkHistory(history, reference.getEndpoint(), faults.installation() == null)
+                    .withViolations(run.heapViolations);
         }
     }
 
@@ -65,6 +69,7 @@ public final class FaultRun {
                         new ClusterOptions(
                                 0, 3, faults.workerCount(), 2, FaultTarget.REPLICATION_FACTOR, getChunkRows()),
                         createSettings(network, disks));
+                HeapAuditor auditor = new HeapAuditor(cluster);
                 Workload workload = new Workload(cluster.getEndpoint(), options)) {
             FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());
             FaultSchedule schedule = new FaultSchedule(target, workload, faults.kinds(), options.seed());
@@ -85,6 +90,8 @@ public final class FaultRun {
                 isInjecting.set(false);
             }
             Blocking.await(clients);
+            auditor.getViolations()
+                    .forEach(evidence -> heapViolations.add(new Violation(Violation.Kind.UNRESERVED_HEAP, evidence)));
             return workload.finishHistory();
         }
     }

@@ -17,6 +17,7 @@ public record Violation(Kind kind, String evidence) {
         WRONG_ROWS("P7"),
         WRONG_DELETION("DELETE"),
         DUPLICATE_SEARCH("request_id"),
+        UNRESERVED_HEAP("memory budget"),
         NO_PROGRESS("progress"),
         UNEXPECTED_ERROR("error codes");
 

@@ -3,6 +3,7 @@ package io.arimadb.testing.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.cluster.Role;
@@ -68,7 +69,8 @@ class TemporaryDirectoryTest {
     }
 
     private void replaceTemporaryDirectory(Path target) throws IOException {
-        Files.move(Files.createSymbolicLink(directory.resolve("link"), target), getLink(), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(
+                Files.createSymbolicLink(directory.resolve("link"), target), getLink(), StandardCopyOption.ATOMIC_MOVE);
     }
 
     private static long queryNumber(Connection connection, String sql) throws SQLException {

@@ -49,7 +49,10 @@ final class QueryProcessLauncher {
 
     synchronized void recordFailure(String cause) {
         if (consecutiveFailureCount++ < libraryDirectories.size()) {
-            LOGGER.warn("A query process with its library in {} did not start: {}", libraryDirectories.get(libraryIndex), cause);
+            LOGGER.warn(
+                    "A query process with its library in {} did not start: {}",
+                    libraryDirectories.get(libraryIndex),
+                    cause);
         }
         libraryIndex = (libraryIndex + 1) % libraryDirectories.size();
         lastFailureNanos = System.nanoTime();
@@ -60,9 +63,10 @@ final class QueryProcessLauncher {
     synchronized Optional<String> findFault() {
         return consecutiveFailureCount < libraryDirectories.size()
                 ? Optional.empty()
-                : Optional.of(("query processes cannot start (%s); java.io.tmpdir %s must be writable, with a path of at"
-                                + " most 60 bytes, and it or the data directory must allow execution")
-                        .formatted(lastFailureCause, temporaryDirectory));
+                : Optional.of(
+                        ("query processes cannot start (%s); java.io.tmpdir %s must be writable, with a path of at"
+                                        + " most 60 bytes, and it or the data directory must allow execution")
+                                .formatted(lastFailureCause, temporaryDirectory));
     }
 
     private synchronized Optional<Path> chooseLibraryDirectory() {

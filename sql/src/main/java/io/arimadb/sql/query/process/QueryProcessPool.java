@@ -1,12 +1,10 @@
 package io.arimadb.sql.query.process;
 
-import java.nio.file.Path;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
-import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +69,10 @@ public final class QueryProcessPool implements AutoCloseable {
         }
 
         boolean isUsable() {
-            return isReady && !isDraining && process.isAlive() && leases.stream().noneMatch(lease -> lease.isCanceled);
+            return isReady
+                    && !isDraining
+                    && process.isAlive()
+                    && leases.stream().noneMatch(lease -> lease.isCanceled);
         }
 
         boolean hasEnded() {
