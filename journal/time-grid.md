@@ -76,3 +76,18 @@ grid times handle that, and make a row's fate depend only on its two neighbors.
 
 The session's time zone would be the natural source of clock changes, but the command line uses UTC, and the same rows
 must give the same fit. So the zone is inferred from the times.
+
+## Weekdays and schedules
+
+Release 0.2.0 chose Monday to Friday whenever that grid had more adjacent pairs in the sample. One pair sufficed, so a
+single weekend outage in twelve days of taylor chose it silently. And with 32 weeks of weekday half hours, the 32 windows
+were 243.6 rows apart against a week of 240, so none spanned a weekend and the two grids tied. Now the evidence is the
+dates themselves: three weeks, four days of the week, and no weekend. That needs a sample that cannot alias with the week,
+or a seven-day series could show only weekdays, so the windows have fixed pseudorandom offsets. Requiring all five days
+would fail by chance on 0.4% of series with short windows; four fail on one in a million.
+
+Office hours could have become a kind of grid. That would change the estimation, the workers' scans and the gap counts for
+what is only the time column of a forecast, and the sample is too sparse to show the closing time of a series of seconds.
+So a schedule is inferred from the last rows, and only under `'consecutive'`. Two first attempts failed their tests. Preferring
+UTC on a tie lost the autumn clock change, since the last eight weeks had none. And measuring integer cycles from the last gap
+failed when that gap was a missing reading, so they are measured between gaps of the length that skips the most times.

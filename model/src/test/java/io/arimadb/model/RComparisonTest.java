@@ -120,7 +120,8 @@ class RComparisonTest {
                 print_row(tail(na.omit(as.numeric(residuals(fit))), 500))
                 """.formatted(arguments, Doubles.join(", ", model.coefficients())));
         TimedSeries series = TestReadings.toTimedSeries(values, 4);
-        List<ForecastStep> steps = Forecaster.forecastFromEnd(model, series, 30, 0.95);
+        List<ForecastStep> steps =
+                Forecaster.forecastFromEnd(model, series, 30, 0.95).steps();
         double[] residuals =
                 series.markGaps(12).runTask(GapResiduals.createTask(model, 3000), List.of()).chunkOutputs().stream()
                         .flatMapToDouble(Arrays::stream)

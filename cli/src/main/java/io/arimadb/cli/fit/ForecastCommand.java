@@ -69,6 +69,13 @@ public final class ForecastCommand implements Callable<Integer> {
     boolean fromNewestRows;
 
     @Option(
+            names = "--variance",
+            paramLabel = "MODE",
+            description = "The variance of the interval: recent (the default) or pooled.")
+    @Nullable
+    String varianceMode;
+
+    @Option(
             names = "--plot",
             paramLabel = "FILE",
             description = "Writes a PNG chart of recent readings, the forecast and its interval.")
@@ -123,8 +130,13 @@ public final class ForecastCommand implements Callable<Integer> {
     private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
         try (Statement statement = client.connection().createStatement()) {
             ResultTable forecast = ResultTable.read(statement.executeQuery(
-                    "SELECT * FROM arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s)"
-                            .formatted(fit.get("fit_id"), stepCount, level, fromNewestRows)));
+                    "SELECT * FROM arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s)"
+                            .formatted(
+                                    fit.get("fit_id"),
+                                    stepCount,
+                                    level,
+                                    fromNewestRows,
+                                    varianceMode == null ? "NULL" : quoteString(varianceMode))));
             for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
                 OptionMessages.printMessage(String.valueOf(warning.getMessage()));
             }

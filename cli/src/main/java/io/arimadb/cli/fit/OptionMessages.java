@@ -10,8 +10,8 @@ final class OptionMessages {
     /** Matches quoted names too, so that a column that is named like an argument is skipped. */
     private static final Pattern ARGUMENT = Pattern.compile("\"[^\"]*\""
             + "|\\b(time_from|time_to|on_duplicate|on_gap|include_mean|initial_values|request_id"
-            + "|(?:steps|level)(?= is ))\\b(?: => ('\\w+'(?:(?:,| or) '\\w+')*))?"
-            + "|\\barima_fit\\b");
+            + "|(?:steps|level)(?= is )|variance(?= => ))\\b(?: => ('\\w+'(?:(?:,| or) '\\w+')*))?"
+            + "|\\barima_fit\\b|\\bfrom_newest_rows => true");
 
     private OptionMessages() {}
 
@@ -29,7 +29,11 @@ final class OptionMessages {
 
     private static String toOption(MatchResult match) {
         if (match.group(1) == null) {
-            return match.group().equals("arima_fit") ? "arimadb fit" : match.group();
+            return switch (match.group()) {
+                case "arima_fit" -> "arimadb fit";
+                case "from_newest_rows => true" -> "--from-newest-rows";
+                default -> match.group();
+            };
         }
         String option = "--" + match.group(1).replace('_', '-');
         return match.group(2) == null ? option : option + " " + match.group(2).replace("'", "");

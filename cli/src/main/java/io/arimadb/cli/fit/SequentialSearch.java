@@ -101,7 +101,10 @@ final class SequentialSearch {
                     .adjustRowCount(series.estimator().fitOrderSequentially(series.values(), series.chunks(), order));
             RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.chunks()));
             return new Outcome(
-                    order, new FitResult(model, scores, FittedRows.of(series.plan()), null, 1, 0), null, Instant.now());
+                    order,
+                    new FitResult(model, scores, FittedRows.of(series.plan(), null), null, null, 1, 0),
+                    null,
+                    Instant.now());
         } catch (ArimadbException e) {
             return new Outcome(order, null, e, Instant.now());
         }

@@ -16,11 +16,12 @@ import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
-import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.iteration.ResidualPlan;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.ScheduleInference;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.rpc.proto.AnalysisRequest;
@@ -64,9 +65,11 @@ final class Analysis {
                         ErrorCode.SERIALIZATION_FAILURE,
                         "table \"%s\" was replaced during the call".formatted(table.name()));
             }
+            // Opening a series waits for memory, so no other may be open meanwhile.
+            long fittedRowCount = request.hasBacktest() ? countFittedRows(table) : 0;
             try (TableSeries series =
                     openSeries(table, selection.series().keyRange().lastKey())) {
-                return analyzeSeries(table, series, blockReserver);
+                return analyzeSeries(table, series, fittedRowCount, blockReserver);
             }
         } catch (ArimadbException e) {
             if (request.hasFit() && ROW_OPTION.matcher(e.getMessage()).find()) {
@@ -82,10 +85,13 @@ final class Analysis {
     }
 
     private AnalysisResponse analyzeSeries(
-            TableSnapshot table, TableSeries series, Function<BlockReservation, BlockTarget> blockReserver) {
+            TableSnapshot table,
+            TableSeries series,
+            long fittedRowCount,
+            Function<BlockReservation, BlockTarget> blockReserver) {
         AnalysisResponse response = switch (request.getKindCase()) {
-            case FORECAST -> AnalysisResults.toResponse(computeForecast(table, series));
-            case BACKTEST -> AnalysisResults.toResponse(runBacktest(table, series));
+            case FORECAST -> computeForecast(table, series);
+            case BACKTEST -> AnalysisResults.toResponse(runBacktest(series, fittedRowCount));
             case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
             case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
             case KIND_NOT_SET ->
@@ -94,29 +100,37 @@ final class Analysis {
         return response.toBuilder().setWarning(series.getPlan().warning()).build();
     }
 
-    private Forecast computeForecast(TableSnapshot table, TableSeries series) {
-        List<ForecastStep> steps = Forecaster.forecastFromEnd(
+    private AnalysisResponse computeForecast(TableSnapshot table, TableSeries series) {
+        Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(
                 getFit().getForecastModel(),
                 series,
                 request.getForecast().getStepCount(),
                 request.getForecast().getLevel());
-        return new Forecast(
-                table.schema().getTimeColumn().type(),
-                series.getPlan().statistics().last().key(),
-                series.getPlan().grid(),
-                steps);
+        return AnalysisResults.toResponse(
+                new Forecast(
+                        table.schema().getTimeColumn().type(),
+                        series.getPlan().statistics().last().key(),
+                        series.getPlan().grid(),
+                        ScheduleInference.inferSchedule(series),
+                        forecast.steps()),
+                forecast.recentVariance());
     }
 
-    private BacktestResult runBacktest(TableSnapshot table, TableSeries series) {
+    private BacktestResult runBacktest(TableSeries series, long fittedRowCount) {
         AnalysisRequest.Backtest options = request.getBacktest();
         Backtest backtest = new Backtest(
                 options.getHorizon().getStepCount(),
                 options.getOriginCount(),
                 options.getHorizon().getLevel(),
                 options.getNaivePeriod());
-        // The fitted range is counted again, since later writes may have changed it.
+        return backtest.run(
+                getFit().getForecastModel(), series, fittedRowCount, VarianceMode.valueOf(options.getVarianceMode()));
+    }
+
+    /** Counts the fitted range again, since later writes may have changed it. */
+    private long countFittedRows(TableSnapshot table) {
         try (TableSeries fittedRows = openSeries(table, request.getFit().getLastKey())) {
-            return backtest.run(getFit().getForecastModel(), series, fittedRows.getRowCount());
+            return fittedRows.getRowCount();
         }
     }
 

@@ -1,12 +1,15 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Accuracy;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
+import io.arimadb.rpc.proto.RecentVarianceMessage;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
 
@@ -14,13 +17,17 @@ import java.util.List;
 final class AnalysisResults {
     private AnalysisResults() {}
 
-    static AnalysisResponse toResponse(Forecast forecast) {
+    static AnalysisResponse toResponse(Forecast forecast, RecentVariance recentVariance) {
         AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
         AnalysisResult.Forecast.Builder message = response.getResultBuilder()
                 .getForecastBuilder()
                 .setTimeTypeCode(forecast.timeColumnType().getCode())
                 .setLastKey(forecast.lastKey())
+                .setRecentVariance(toMessage(recentVariance))
                 .setGrid(GridMessages.toMessage(forecast.grid()));
+        if (forecast.schedule() != null) {
+            message.setSchedule(GridMessages.toMessage(forecast.schedule()));
+        }
         for (ForecastStep step : forecast.steps()) {
             message.addStepsBuilder()
                     .setStep(step.step())
@@ -41,6 +48,7 @@ final class AnalysisResults {
                 .setReadingCount(backtest.readingCount())
                 .setModel(toMessage(backtest.model()))
                 .setCoverage(backtest.coverage())
+                .setRecentOriginCount(backtest.recentOriginCount())
                 .setNaivePeriod(backtest.naivePeriod())
                 .setNaive(toMessage(backtest.naive()));
         return response.build();
@@ -67,6 +75,7 @@ final class AnalysisResults {
                 ColumnType.fromCode(message.getTimeTypeCode()),
                 message.getLastKey(),
                 GridMessages.toGrid(message.getGrid()),
+                message.hasSchedule() ? GridMessages.toSchedule(message.getSchedule()) : null,
                 message.getStepsList().stream()
                         .map(step -> new ForecastStep(
                                 step.getStep(),
@@ -84,6 +93,7 @@ final class AnalysisResults {
                 message.getReadingCount(),
                 toAccuracy(message.getModel()),
                 message.getCoverage(),
+                message.getRecentOriginCount(),
                 message.getNaivePeriod(),
                 toAccuracy(message.getNaive()));
     }
@@ -99,6 +109,17 @@ final class AnalysisResults {
                         lag.getDegreesOfFreedom(),
                         lag.getPValue()))
                 .toList();
+    }
+
+    static RecentVarianceMessage toMessage(RecentVariance variance) {
+        return RecentVarianceMessage.newBuilder()
+                .addAllRatios(variance.ratios().asList())
+                .setResidualCount(variance.residualCount())
+                .build();
+    }
+
+    static RecentVariance toRecentVariance(RecentVarianceMessage message) {
+        return new RecentVariance(ImmutableDoubleArray.copyOf(message.getRatiosList()), message.getResidualCount());
     }
 
     private static AnalysisResult.Accuracy.Builder toMessage(Accuracy accuracy) {

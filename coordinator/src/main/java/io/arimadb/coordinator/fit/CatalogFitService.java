@@ -16,6 +16,8 @@ import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.RecentVariance;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
@@ -35,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores searches in the catalog, drives them while this coordinator leads, and forwards analysis calls to the leader. */
 public final class CatalogFitService implements FitService {
@@ -161,28 +164,62 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public Forecast forecast(
-            long fitId, int stepCount, double level, boolean fromNewestRows, Consumer<String> warningListener) {
+            long fitId,
+            int stepCount,
+            double level,
+            boolean fromNewestRows,
+            @Nullable VarianceMode varianceMode,
+            Consumer<String> warningListener) {
         Forecaster.checkArguments(stepCount, level);
         FitRow fit = getCompleteFit(fitId);
+        FitResult result = requireNonNull(fit.result());
+        Forecast forecast;
+        RecentVariance variance;
         if (fromNewestRows) {
-            return AnalysisResults.toForecast(runAnalysis(
+            AnalysisResult.Forecast message = runAnalysis(
                             buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
                             warningListener)
-                    .getForecast());
+                    .getForecast();
+            forecast = AnalysisResults.toForecast(message);
+            variance = AnalysisResults.toRecentVariance(message.getRecentVariance());
+        } else {
+            forecast = new Forecast(
+                    fit.timeColumnType(),
+                    result.rows().lastKey(),
+                    result.rows().grid(),
+                    result.rows().schedule(),
+                    result.forecast(stepCount, level));
+            variance = result.recentVariance();
         }
-        FitResult result = requireNonNull(fit.result());
-        return new Forecast(
-                fit.timeColumnType(), result.rows().lastKey(), result.rows().grid(), result.forecast(stepCount, level));
+        if (result.resolveVarianceMode(varianceMode) == VarianceMode.POOLED) {
+            return forecast;
+        }
+        if (variance == null) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "fit_id %d was stored by a release before 0.3.0, without its recent variance; fit again, or set from_newest_rows => true"
+                            .formatted(fitId));
+        }
+        variance.formatWarning(stepCount).ifPresent(warningListener);
+        return forecast.withSteps(variance.scaleIntervals(forecast.steps()));
     }
 
     @Override
-    public BacktestResult runBacktest(long fitId, Backtest backtest, Consumer<String> warningListener) {
-        AnalysisRequest.Builder request = buildAnalysis(getCompleteFit(fitId), Long.MAX_VALUE);
+    public BacktestResult runBacktest(
+            long fitId, Backtest backtest, @Nullable VarianceMode varianceMode, Consumer<String> warningListener) {
+        FitRow fit = getCompleteFit(fitId);
+        AnalysisRequest.Builder request = buildAnalysis(fit, Long.MAX_VALUE);
         request.getBacktestBuilder()
                 .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
                 .setOriginCount(backtest.originCount())
-                .setNaivePeriod(backtest.naivePeriod());
-        return AnalysisResults.toBacktest(runAnalysis(request, warningListener).getBacktest());
+                .setNaivePeriod(backtest.naivePeriod())
+                .setVarianceMode(requireNonNull(fit.result())
+                        .resolveVarianceMode(varianceMode)
+                        .name());
+        BacktestResult result =
+                AnalysisResults.toBacktest(runAnalysis(request, warningListener).getBacktest());
+        result.formatWarning().ifPresent(warningListener);
+        return result;
     }
 
     @Override

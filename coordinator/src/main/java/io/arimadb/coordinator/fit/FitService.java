@@ -5,10 +5,12 @@ import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.VarianceMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Order searches and their models, on any coordinator. Calls block; an interruption never cancels a fit. A
@@ -46,12 +48,22 @@ public interface FitService {
     /** Returns a fit whose {@code result} is not null, or throws an error that says why it has none. */
     FitRow getCompleteFit(long fitId);
 
-    /** Forecasts from the end of the fit's snapshot, or, without refitting, from the table's newest rows. */
+    /**
+     * Forecasts from the end of the fit's snapshot, or, without refitting, from the table's newest rows.
+     *
+     * @param varianceMode null for the fit's default, here and in {@link #runBacktest}
+     */
     Forecast forecast(
-            long fitId, int stepCount, double level, boolean fromNewestRows, Consumer<String> warningListener);
+            long fitId,
+            int stepCount,
+            double level,
+            boolean fromNewestRows,
+            @Nullable VarianceMode varianceMode,
+            Consumer<String> warningListener);
 
     /** Tests the model's forecasts on the table's rows after the fit's last row. */
-    BacktestResult runBacktest(long fitId, Backtest backtest, Consumer<String> warningListener);
+    BacktestResult runBacktest(
+            long fitId, Backtest backtest, @Nullable VarianceMode varianceMode, Consumer<String> warningListener);
 
     /** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
     List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag, Consumer<String> warningListener);

@@ -1,14 +1,29 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.readings.Schedule;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Forecast steps that continue a series whose last reading is at {@code lastKey}. */
-public record Forecast(ColumnType timeColumnType, long lastKey, TimeGrid grid, List<ForecastStep> steps) {
+/**
+ * Forecast steps that continue a series whose last reading is at {@code lastKey}.
+ *
+ * @param schedule null if the steps are at consecutive times of {@code grid}
+ */
+public record Forecast(
+        ColumnType timeColumnType,
+        long lastKey,
+        TimeGrid grid,
+        @Nullable Schedule schedule,
+        List<ForecastStep> steps) {
     /** Returns the time of {@code step} as a key of {@code timeColumnType}. */
     public long getKey(ForecastStep step) {
-        return grid.getKeyAfter(lastKey, step.step());
+        return schedule == null ? grid.getKeyAfter(lastKey, step.step()) : schedule.getKeyAfter(lastKey, step.step());
+    }
+
+    Forecast withSteps(List<ForecastStep> newSteps) {
+        return new Forecast(timeColumnType, lastKey, grid, schedule, newSteps);
     }
 }

@@ -13,6 +13,7 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
+import io.arimadb.model.readings.ScheduleInference;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -57,11 +58,13 @@ final class RunningFit implements FitListener {
         try {
             phase = FitPhase.FITTING;
             FittedModel model = series.getPlan().adjustRowCount(estimator.fitOrder(series, order, this));
+            Forecaster.EndState endState = Forecaster.computeEndState(model, series);
             FitResult result = new FitResult(
                     model,
                     RankScores.compute(model, commonRows.computeSumsOfSquares(model, series)),
-                    FittedRows.of(series.getPlan()),
-                    Forecaster.computeEndState(model, series).orElse(null),
+                    FittedRows.of(series.getPlan(), ScheduleInference.inferSchedule(series)),
+                    endState.filteredState(),
+                    endState.recentVariance(),
                     series.getChunkCount(),
                     series.getBytesRedistributed());
             StoredFit message = StoredFits.toMessage(result);

@@ -48,9 +48,15 @@ final class StoredFits {
                     .setTimeInterval(requireNonNull(rows.interval()))
                     .setWarning(rows.warning());
         }
+        if (rows.schedule() != null) {
+            fit.setSchedule(GridMessages.toMessage(rows.schedule()));
+        }
         if (result.endState() != null) {
             fit.addAllStateContributions(Doubles.asList(result.endState().contributions()))
                     .addAllGapVariances(Doubles.asList(result.endState().gapVariances()));
+        }
+        if (result.recentVariance() != null) {
+            fit.setRecentVariance(AnalysisResults.toMessage(result.recentVariance()));
         }
         return fit.build();
     }
@@ -76,6 +82,7 @@ final class StoredFits {
                 new RankScores(fit.getRankScoresMap()),
                 toRows(fit),
                 endState,
+                fit.hasRecentVariance() ? AnalysisResults.toRecentVariance(fit.getRecentVariance()) : null,
                 fit.getChunkCount(),
                 fit.getBytesRedistributed());
     }
@@ -84,6 +91,7 @@ final class StoredFits {
         boolean hasGrid = fit.hasGrid();
         return new FittedRows(
                 hasGrid ? GridMessages.toGrid(fit.getGrid()) : TimeGrid.createIrregular(fit.getKeyStep()),
+                fit.hasSchedule() ? GridMessages.toSchedule(fit.getSchedule()) : null,
                 hasGrid ? fit.getTimeInterval() : null,
                 hasGrid ? OnGap.valueOf(fit.getOnGap()) : null,
                 fit.getLastKey(),

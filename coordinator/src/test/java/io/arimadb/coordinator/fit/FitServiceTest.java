@@ -23,6 +23,7 @@ import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
@@ -91,7 +92,7 @@ class FitServiceTest {
         assertRefused(
                 ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "too few rows",
-                () -> fits.forecast(2, 1, 0.95, false, _ -> {}));
+                () -> fits.forecast(2, 1, 0.95, false, null, _ -> {}));
         assertThat(fits.listFits(new FitFilter(3L, null)))
                 .extracting(FitRow::rank)
                 .containsExactly(1);
@@ -134,9 +135,10 @@ class FitServiceTest {
         assertThat(waitForSearch(searchId).getFirst().result().model())
                 .usingRecursiveComparison()
                 .isEqualTo(expected);
-        assertThat(fits.forecast(1, 5, 0.9, false, _ -> {}))
-                .isEqualTo(new Forecast(ColumnType.BIGINT, 999, ROW_INDEX_GRID, Forecaster.forecast(expected, 5, 0.9)));
-        assertRefused(ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(1, 5, 0.9, true, _ -> {}));
+        assertThat(fits.forecast(1, 5, 0.9, false, null, _ -> {}))
+                .isEqualTo(new Forecast(
+                        ColumnType.BIGINT, 999, ROW_INDEX_GRID, null, Forecaster.forecast(expected, 5, 0.9)));
+        assertRefused(ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(1, 5, 0.9, true, null, _ -> {}));
     }
 
     @Test
@@ -300,10 +302,15 @@ class FitServiceTest {
         TimedSeries allRows = LocalSeriesSource.createTimedSeries(1500);
         Backtest backtest = new Backtest(10, 50, 0.8, 7);
 
-        assertThat(fits.forecast(1, 5, 0.9, true, _ -> {}))
+        assertThat(fits.forecast(1, 5, 0.9, true, null, _ -> {}))
                 .isEqualTo(new Forecast(
-                        ColumnType.BIGINT, 1499, ROW_INDEX_GRID, Forecaster.forecastFromEnd(model, allRows, 5, 0.9)));
-        assertThat(fits.runBacktest(1, backtest, _ -> {})).isEqualTo(backtest.run(model, allRows, 1000));
+                        ColumnType.BIGINT,
+                        1499,
+                        ROW_INDEX_GRID,
+                        null,
+                        Forecaster.forecastFromEnd(model, allRows, 5, 0.9).steps()));
+        assertThat(fits.runBacktest(1, backtest, null, _ -> {}))
+                .isEqualTo(backtest.run(model, allRows, 1000, VarianceMode.RECENT));
         assertThat(fits.computeResidualCorrelogram(1, 10))
                 .isEqualTo(Correlogram.ofResiduals(model, LocalSeriesSource.createSeries(1000), 10));
         assertThat(fits.computeSeriesCorrelogram(
@@ -312,7 +319,7 @@ class FitServiceTest {
         assertRefused(
                 ErrorCode.INVALID_SERIES,
                 "needs 510 rows",
-                () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0), _ -> {}));
+                () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0), null, _ -> {}));
         await().atMost(TIMEOUT).until(() -> catalog.read().getOpenTransactions().isEmpty());
     }
 

@@ -99,7 +99,7 @@ public final class Estimator {
     private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
         SeriesChecks.checkRowCount(series.getRowCount(), order, options.includesMean(order));
         SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
-        SeriesChecks.checkVariation(levels.getSummary(), order);
+        SeriesChecks.checkVariationForFit(levels.getSummary(), order, options.includesMean(order));
         return levels;
     }
 

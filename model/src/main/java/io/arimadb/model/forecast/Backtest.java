@@ -22,6 +22,11 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
     /** How far the naive forecast looks back for a reading that stands in for a missing one. */
     private static final int NAIVE_HISTORY_SEASONS = 4;
 
+    /** The variance is estimated again at the first origin after this many residuals, or more in a long backtest. */
+    private static final int MIN_VARIANCE_UPDATE_INTERVAL = 32;
+
+    private static final long VARIANCE_OPERATION_COUNT = 1L << 31;
+
     public Backtest {
         Forecaster.checkArguments(stepCount, level);
         Arguments.checkRange("origin_count", originCount, 1, MAX_TESTED_ROW_COUNT / stepCount);
@@ -29,17 +34,23 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
     }
 
     /** Runs the backtest. The first origin is the last of the first {@code fittedRowCount} readings. */
-    public BacktestResult run(FittedModel model, TimedSeries series, long fittedRowCount) {
+    public BacktestResult run(FittedModel model, TimedSeries series, long fittedRowCount, VarianceMode varianceMode) {
         int period = resolveNaivePeriod(model.order());
         Arguments.checkRowCount("the naive forecast", fittedRowCount, period);
         GridReader reader = new GridReader(series, fittedRowCount);
         checkTestedRowCount(reader.countRemaining());
         ModelEquation equation = ModelEquation.of(model);
-        KalmanFilter filter = series.hasGaps()
-                ? RecentReadings.readForModel(series, fittedRowCount, model).filterValues(model)
-                : KalmanFilter.resume(equation, ForecastState.read(model, series.getValues(), fittedRowCount));
+        ForecastOrigin start = ForecastOrigin.read(model, series, fittedRowCount);
+        KalmanFilter filter = start.filter();
+        ResidualWindow residuals = start.residuals();
+        RecentVariance recentVariance = RecentVariance.POOLED;
+        long nextUpdateCount = 0;
+        int recentOriginCount = 0;
         int testedCount = originCount * stepCount;
         filter.limitWork(GapResiduals.OPERATION_COUNT, testedCount);
+        long updateInterval = Math.max(
+                MIN_VARIANCE_UPDATE_INTERVAL,
+                testedCount * residuals.estimateOperationCount(stepCount) / VARIANCE_OPERATION_COUNT);
         NaiveForecast naive = new NaiveForecast(period);
         naive.consumeValues(RecentReadings.read(series, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
                 .values());
@@ -53,14 +64,21 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
             double[] values = reader.readValues(Math.min(batchLength, testedCount - offset));
             for (int origin = 0; origin < values.length; origin += stepCount) {
                 double[] actual = Arrays.copyOfRange(values, origin, origin + stepCount);
+                if (varianceMode == VarianceMode.RECENT && residuals.getResidualCount() >= nextUpdateCount) {
+                    recentVariance = residuals.estimateVariance(stepCount);
+                    nextUpdateCount = residuals.getResidualCount() + updateInterval;
+                }
+                recentOriginCount += recentVariance.isPooled() ? 0 : 1;
                 FilteredState state = filter.getState(stepCount);
                 double[] forecasts = state.predictValues(equation, stepCount);
                 for (int step = 0; step < stepCount; step++) {
                     modelAccuracy.addForecast(forecasts[step], actual[step]);
                     naiveAccuracy.addForecast(naive.predictValue(step), actual[step]);
-                    double variance = (variances[step] + state.gapVariances()[step]) * model.getResidualVariance();
+                    double variance = (variances[step] + state.gapVariances()[step])
+                            * model.getResidualVariance()
+                            * recentVariance.getRatio(step + 1);
                     coveredCount += Math.abs(forecasts[step] - actual[step]) <= quantile * Math.sqrt(variance) ? 1 : 0;
-                    filter.consumeValue(actual[step]);
+                    residuals.addResidual(filter.consumeValue(actual[step]));
                 }
                 naive.consumeValues(actual);
             }
@@ -78,6 +96,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 readingCount,
                 modelAccuracy.build(),
                 (double) coveredCount / readingCount,
+                recentOriginCount,
                 period,
                 naiveAccuracy.build());
     }

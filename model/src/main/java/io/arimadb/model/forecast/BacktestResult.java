@@ -1,10 +1,13 @@
 package io.arimadb.model.forecast;
 
+import java.util.Optional;
+
 /**
  * The errors of a model's forecasts over all origins and steps of a {@link Backtest}.
  *
  * @param readingCount the forecasts that had a reading, and so were scored
  * @param coverage the fraction of the values that were inside their prediction interval
+ * @param recentOriginCount the origins whose intervals used a {@link RecentVariance} other than the pooled one
  * @param naive the errors of repeating the last {@code naivePeriod} values before each origin
  */
 public record BacktestResult(
@@ -13,5 +16,16 @@ public record BacktestResult(
         int readingCount,
         Accuracy model,
         double coverage,
+        int recentOriginCount,
         int naivePeriod,
-        Accuracy naive) {}
+        Accuracy naive) {
+
+    /** Returns the message for the user of a backtest, unless all its intervals are the pooled ones. */
+    public Optional<String> formatWarning() {
+        return recentOriginCount == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "at " + recentOriginCount + " of " + originCount + " origins the intervals follow the recent"
+                                + " forecast errors; variance => 'pooled' uses the fit's residual_variance instead");
+    }
+}

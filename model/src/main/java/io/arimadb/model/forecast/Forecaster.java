@@ -5,11 +5,12 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.hipparchus.distribution.continuous.NormalDistribution;
+import org.jspecify.annotations.Nullable;
 
 /** Forecasts with normal prediction intervals, which treat the coefficients as known. */
 public final class Forecaster {
@@ -17,6 +18,12 @@ public final class Forecaster {
 
     /** A fit stores what its gaps add to the variance of at least this many steps. */
     private static final int MIN_STORED_STEP_COUNT = 1024;
+
+    /** Steps whose intervals use the pooled variance, and the variance at their origin. */
+    public record PooledForecast(List<ForecastStep> steps, RecentVariance recentVariance) {}
+
+    /** @param filteredState null unless a gap is recent enough to matter */
+    public record EndState(@Nullable FilteredState filteredState, RecentVariance recentVariance) {}
 
     private Forecaster() {}
 
@@ -34,29 +41,44 @@ public final class Forecaster {
     }
 
     /** Forecasts from the end of {@code series}, with the coefficients and residual variance of {@code model}. */
-    public static List<ForecastStep> forecastFromEnd(
-            FittedModel model, TimedSeries series, int stepCount, double level) {
+    public static PooledForecast forecastFromEnd(FittedModel model, TimedSeries series, int stepCount, double level) {
         checkArguments(stepCount, level);
         long rowCount = series.getValues().getRowCount();
         if (!series.hasGaps()) {
-            return forecast(model, ForecastState.read(model, series.getValues(), rowCount), stepCount, level);
+            ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
+            return new PooledForecast(
+                    forecast(model, state, stepCount, level),
+                    TailResiduals.readWindow(model, series.getValues(), rowCount, state.lastResiduals())
+                            .estimateVariance(stepCount));
         }
-        KalmanFilter filter =
-                RecentReadings.readForModel(series, rowCount, model).filterValues(model);
-        return forecast(model, filter.getState(stepCount), stepCount, level);
+        ForecastOrigin origin = ForecastOrigin.read(model, series, rowCount);
+        return new PooledForecast(
+                forecast(model, origin.filter().getState(stepCount), stepCount, level),
+                origin.residuals().estimateVariance(stepCount));
     }
 
-    /** Returns what a fit must store besides {@code model}: nothing, unless a gap is recent enough to matter. */
-    public static Optional<FilteredState> computeEndState(FittedModel model, TimedSeries series) {
+    /** Returns what a fit must store besides {@code model}, which was fitted on {@code series}. */
+    public static EndState computeEndState(FittedModel model, TimedSeries series) {
+        ChunkedSeries values = series.getValues();
         if (!series.hasGaps()) {
-            return Optional.empty();
+            return new EndState(
+                    null,
+                    TailResiduals.readWindow(model, values, values.getRowCount(), model.lastResiduals())
+                            .estimateVariance(MAX_STEP_COUNT));
+        }
+        RecentReadings recent = RecentReadings.readForModel(series, values.getRowCount(), model);
+        if (!recent.hasGaps()) {
+            return new EndState(
+                    null,
+                    TailResiduals.computeWindow(model, recent, model.lastResiduals())
+                            .estimateVariance(MAX_STEP_COUNT));
         }
         int stepCount =
                 Math.max(MIN_STORED_STEP_COUNT, 2 * ModelEquation.of(model).getStateLength());
-        return Optional.of(
-                        RecentReadings.readForModel(series, series.getValues().getRowCount(), model))
-                .filter(RecentReadings::hasGaps)
-                .map(recent -> recent.filterValues(model).getState(stepCount).trimVariances(getPeriod(model)));
+        ForecastOrigin origin = recent.filterValues(model);
+        return new EndState(
+                origin.filter().getState(stepCount).trimVariances(getPeriod(model)),
+                origin.residuals().estimateVariance(MAX_STEP_COUNT));
     }
 
     /** Returns the model's longest period. */

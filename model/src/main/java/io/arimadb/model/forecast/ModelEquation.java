@@ -45,13 +45,21 @@ record ModelEquation(SparsePolynomial valuePolynomial, SparsePolynomial residual
         return Math.min(MAX_WARM_UP_LENGTH, 2 * decayLength + 8 * ring.length + 1024);
     }
 
-    /** Returns the forecast variance of each step in residual variances, from the impulse response (the psi weights). */
-    double[] computeInnovationVariances(int stepCount) {
+    /** Returns the first {@code stepCount} psi weights. */
+    double[] computeImpulseResponse(int stepCount) {
         double[] response = Arrays.copyOf(residualPolynomial.coefficients(), stepCount);
+        for (int step = 0; step < stepCount; step++) {
+            response[step] -= valuePolynomial.applyToPast(response, step);
+        }
+        return response;
+    }
+
+    /** Returns the forecast variance of each step in residual variances. */
+    double[] computeInnovationVariances(int stepCount) {
+        double[] response = computeImpulseResponse(stepCount);
         double[] variances = new double[stepCount];
         double energy = 0;
         for (int step = 0; step < stepCount; step++) {
-            response[step] -= valuePolynomial.applyToPast(response, step);
             energy += response[step] * response[step];
             variances[step] = energy;
         }

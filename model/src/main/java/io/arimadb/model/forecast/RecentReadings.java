@@ -38,25 +38,27 @@ record RecentReadings(double[] values, boolean startsSeries) {
         return new RecentReadings(fill.fillGaps(readings, grid, null).values(), count - start == endRowIndex);
     }
 
-    /** Reads as many readings as the forecasts of {@code model} depend on. */
+    /** Reads as many readings as the forecasts of {@code model} and their intervals depend on. */
     static RecentReadings readForModel(TimedSeries series, long endRowIndex, FittedModel model) {
-        return read(series, endRowIndex, ModelEquation.of(model).computeWarmUpLength(), Forecaster.getPeriod(model));
+        int readingCount = ModelEquation.of(model).computeWarmUpLength() + ResidualWindow.getCapacity(model);
+        return read(series, endRowIndex, readingCount, Forecaster.getPeriod(model));
     }
 
     boolean hasGaps() {
         return Arrays.stream(values).anyMatch(Double::isNaN);
     }
 
-    /** Returns a filter that is positioned after these readings. */
-    KalmanFilter filterValues(FittedModel model) {
+    /** Returns a filter that is positioned after these readings, and their last residuals. */
+    ForecastOrigin filterValues(FittedModel model) {
         ForecastState.checkRowCount(model, values.length);
         ModelEquation equation = ModelEquation.of(model);
         KalmanFilter filter = KalmanFilter.condition(
                 equation, values, !startsSeries && equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH);
+        ResidualWindow residuals = new ResidualWindow(model);
         for (int row = model.order().getConditioningRowCount(); row < values.length; row++) {
             filter.limitWork(OPERATION_COUNT, values.length - row);
-            filter.consumeValue(values[row]);
+            residuals.addResidual(filter.consumeValue(values[row]));
         }
-        return filter;
+        return new ForecastOrigin(filter, residuals);
     }
 }

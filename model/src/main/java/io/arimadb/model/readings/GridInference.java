@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -23,6 +24,9 @@ import java.util.stream.LongStream;
 final class GridInference {
     /** A time supports a grid if it is within this fraction of a step from a grid time. */
     private static final int TOLERANCE_DIVISOR = 8;
+
+    private static final int MIN_WEEK_COUNT = 3;
+    private static final int MIN_WEEKDAY_COUNT = 4;
 
     /** The units to which a jittering interval is rounded, in microseconds and in plain keys. */
     private static final long[] MICROSECOND_UNITS = {
@@ -58,6 +62,11 @@ final class GridInference {
             return new TimeGrid(Kind.FIXED, step, Math.floorMod(rows.firstKey(), step), keyType.keysPerDay, 0, "");
         }
         return new GridInference(sample, keyType).chooseGrid();
+    }
+
+    /** Returns a time zone in which more of {@code keys}, of type timestamptz, share a time of day than in UTC. */
+    static Optional<String> findDailyZone(long[] keys) {
+        return new GridInference(new KeySample(List.of(keys)), KeyType.TIMESTAMPTZ).findZone(TimeGrid.MICROS_PER_DAY);
     }
 
     private static boolean canBeMonths(long spacing, KeyType keyType) {
@@ -96,14 +105,27 @@ final class GridInference {
         for (long step :
                 LongStream.of(dominant, roundInterval(median)).distinct().toArray()) {
             long phase = findPhase(localKeys, step);
-            scores.add(computeScore(new TimeGrid(Kind.FIXED, step, phase, keysPerDay, 0, zoneId)));
-            if (keysPerDay > 0
-                    && keysPerDay % step == 0
-                    && Arrays.stream(localKeys)
-                            .allMatch(key -> clock.getDate(key).getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0)) {
+            // It comes first to win a tie, since the sample's windows need not span a weekend.
+            if (keysPerDay > 0 && keysPerDay % step == 0 && skipsWeekends(clock, localKeys)) {
                 scores.add(computeScore(new TimeGrid(Kind.WEEKDAYS, step, phase, keysPerDay, 0, zoneId)));
             }
+            scores.add(computeScore(new TimeGrid(Kind.FIXED, step, phase, keysPerDay, 0, zoneId)));
         }
+    }
+
+    /** One weekend without rows is an outage, so the times must be spread over several weeks and days of the week. */
+    private static boolean skipsWeekends(TimeGrid clock, long[] localKeys) {
+        List<LocalDate> dates =
+                Arrays.stream(localKeys).mapToObj(clock::getDate).distinct().toList();
+        Set<DayOfWeek> days = dates.stream().map(LocalDate::getDayOfWeek).collect(Collectors.toSet());
+        return !days.contains(DayOfWeek.SATURDAY)
+                && !days.contains(DayOfWeek.SUNDAY)
+                && days.size() >= MIN_WEEKDAY_COUNT
+                && dates.stream()
+                                .map(date -> date.with(DayOfWeek.MONDAY))
+                                .distinct()
+                                .count()
+                        >= MIN_WEEK_COUNT;
     }
 
     /** Returns the most frequent spacing, or a divisor of it that is at least half as frequent: then it spans a gap. */

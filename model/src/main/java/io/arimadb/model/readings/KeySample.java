@@ -3,12 +3,14 @@ package io.arimadb.model.readings;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * Windows of consecutive distinct keys, evenly spread over a series. They are chosen by row index, so they do not depend
- * on how the series is cut into chunks. A short series is one window.
+ * on how the series is cut into chunks. The inner windows are shifted by fixed pseudorandom offsets, so that they cannot all
+ * fall on one phase of the week. A short series is one window.
  */
 public record KeySample(List<long[]> windows) {
     private static final int WINDOW_COUNT = 32;
@@ -21,8 +23,13 @@ public record KeySample(List<long[]> windows) {
         if (rowCount <= WINDOW_COUNT * WINDOW_LENGTH) {
             return List.of(new Window(0, (int) rowCount));
         }
+        long slack = (rowCount - WINDOW_LENGTH) / (WINDOW_COUNT - 1) - WINDOW_LENGTH;
+        Random random = new Random(WINDOW_COUNT);
         return IntStream.range(0, WINDOW_COUNT)
-                .mapToObj(i -> new Window((rowCount - WINDOW_LENGTH) * i / (WINDOW_COUNT - 1), WINDOW_LENGTH))
+                .mapToObj(i -> {
+                    long offset = i == 0 || i == WINDOW_COUNT - 1 ? 0 : (long) (random.nextDouble() * slack);
+                    return new Window((rowCount - WINDOW_LENGTH) * i / (WINDOW_COUNT - 1) + offset, WINDOW_LENGTH);
+                })
                 .toList();
     }
 

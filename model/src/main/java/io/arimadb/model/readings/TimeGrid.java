@@ -61,7 +61,7 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
-    public long getKeyAfter(long key, int stepCount) {
+    public long getKeyAfter(long key, long stepCount) {
         try {
             long linearKey = Math.addExact(key, Math.multiplyExact(getNominalStep(), stepCount));
             long result = kind == Kind.NONE ? linearKey : getKey(getIndex(key) + stepCount);

@@ -14,20 +14,31 @@ public final class SeriesChecks {
 
     private SeriesChecks() {}
 
-    /** Requires more residuals after the longest MA lag than there are coefficients, and at least two. */
+    /** Requires more residuals after the longest MA lag than there are coefficients. */
     public static void checkRowCount(long rowCount, Order order, boolean includeMean) {
         int coefficientCount = order.getCoefficientCount() + (includeMean ? 1 : 0);
-        int requiredCount = order.getConditioningRowCount() + order.getMaLag() + Math.max(coefficientCount, 1) + 1;
+        int requiredCount = order.getConditioningRowCount() + order.getMaLag() + coefficientCount + 1;
         Arguments.checkRowCount("order " + order, rowCount, requiredCount);
     }
 
+    /** Without AR coefficients or a mean, nothing can reproduce constant differences, so they must only not be zero. */
+    public static void checkVariationForFit(SeriesSummary summary, Order order, boolean includeMean) {
+        boolean fitsLevel = includeMean || order.getConditioningRowCount() > order.getDifferencingLag();
+        checkMeanSquare(
+                summary, order, summary.getVariance() + (fitsLevel ? 0 : summary.getMean() * summary.getMean()));
+    }
+
     public static void checkVariation(SeriesSummary summary, Order order) {
+        checkMeanSquare(summary, order, summary.getVariance());
+    }
+
+    private static void checkMeanSquare(SeriesSummary summary, Order order, double meanSquare) {
         double magnitude = Math.max(summary.getMagnitude(), Math.sqrt(Math.abs(summary.getVariance())));
         if (magnitude != 0 && !(magnitude >= MIN_MAGNITUDE && magnitude <= MAX_MAGNITUDE)) {
             throw createException("the magnitude of the values is outside " + MIN_MAGNITUDE + " to " + MAX_MAGNITUDE
                     + "; rescale the column");
         }
-        if (isRoundingError(summary.getVariance(), summary, order)) {
+        if (isRoundingError(meanSquare, summary, order)) {
             String differencing = order.getDifferencingLag() == 0 ? "" : " after the differencing of order " + order;
             throw createException(
                     "the series is constant" + differencing + ": every value is " + (float) summary.getMean());

@@ -29,6 +29,7 @@ class MissingReadingsTest {
         double[] values = {0, 0, 0, 0, MISSING, MISSING, 30};
 
         ForecastStep step = Forecaster.forecastFromEnd(createModel("(1,1,0)", 0.5), toTimedSeries(values, 2), 1, 0.9)
+                .steps()
                 .getFirst();
 
         double covariance = 0.25 * 1.75 + 0.5 * 1.5 + 1;
@@ -46,11 +47,11 @@ class MissingReadingsTest {
         values[2997] = MISSING;
         TimedSeries series = toTimedSeries(values, 3);
 
-        FilteredState state = Forecaster.computeEndState(model, series).orElseThrow();
+        FilteredState state = Forecaster.computeEndState(model, series).filteredState();
 
         assertThat(state.gapVariances()).hasSizeLessThan(200);
         assertThat(Forecaster.forecast(model, state, 5000, 0.9))
-                .zipSatisfy(Forecaster.forecastFromEnd(model, series, 5000, 0.9), (stored, expected) -> {
+                .zipSatisfy(Forecaster.forecastFromEnd(model, series, 5000, 0.9).steps(), (stored, expected) -> {
                     assertThat(stored.forecast()).isEqualTo(expected.forecast());
                     assertThat(stored.standardError()).isCloseTo(expected.standardError(), within(1e-8));
                 });
@@ -61,8 +62,9 @@ class MissingReadingsTest {
         double[] values = TestSeries.simulateAr1(5000, 1);
         values[100] = MISSING;
 
-        assertThat(Forecaster.computeEndState(createModel("(1,0,1)", 0.5, 0.3), toTimedSeries(values, 1)))
-                .isEmpty();
+        assertThat(Forecaster.computeEndState(createModel("(1,0,1)", 0.5, 0.3), toTimedSeries(values, 1))
+                        .filteredState())
+                .isNull();
     }
 
     @Test
@@ -70,13 +72,15 @@ class MissingReadingsTest {
         double[] values = {1, 2, MISSING, 8, 10, MISSING, 5, 20};
         FittedModel model = createModel("(0,1,0)");
 
-        BacktestResult result = new Backtest(2, 2, 0.95, 0).run(model, toTimedSeries(values, 2), 3);
+        BacktestResult result =
+                new Backtest(2, 2, 0.95, 0).run(model, toTimedSeries(values, 2), 3, VarianceMode.RECENT);
 
         // The model forecasts 8, 8, 10, 10, and the naive forecast is 1, 8, 10, 8.
         assertThat(result.readingCount()).isEqualTo(3);
         assertThat(result.model().mae()).isEqualTo((2 + 5 + 10) / 3.0);
         assertThat(result.naive().mae()).isEqualTo((9 + 5 + 12) / 3.0);
-        assertThatThrownBy(() -> new Backtest(1, 1, 0.95, 0).run(model, toTimedSeries(values, 2), 4))
+        assertThatThrownBy(
+                        () -> new Backtest(1, 1, 0.95, 0).run(model, toTimedSeries(values, 2), 4, VarianceMode.RECENT))
                 .hasMessageContaining("nothing to score");
     }
 
@@ -84,8 +88,8 @@ class MissingReadingsTest {
     void intervalsKeepTheirCoverageAcrossBatchesWhenAThirdIsMissing() {
         double[] values = simulateWithGaps(400_000, 0.33);
 
-        BacktestResult result =
-                new Backtest(3, 130_000, 0.8, 0).run(createModel("(1,1,0)", 0.6), toTimedSeries(values, 5), 1000);
+        BacktestResult result = new Backtest(3, 130_000, 0.8, 0)
+                .run(createModel("(1,1,0)", 0.6), toTimedSeries(values, 5), 1000, VarianceMode.RECENT);
 
         assertThat(result.coverage()).isCloseTo(0.8, within(0.005));
         assertThat(result.readingCount()).isBetween(260_000, 263_000);
@@ -125,7 +129,8 @@ class MissingReadingsTest {
         double[] values = new double[100_003];
         Arrays.setAll(values, row -> row < 70 || row == values.length - 1 ? row % 7 : MISSING);
 
-        assertThat(Forecaster.forecastFromEnd(createModel("(0,0,0)(0,1,0)[7]"), toTimedSeries(values, 1), 7, 0.9))
+        assertThat(Forecaster.forecastFromEnd(createModel("(0,0,0)(0,1,0)[7]"), toTimedSeries(values, 1), 7, 0.9)
+                        .steps())
                 .allSatisfy(step -> assertThat(step.forecast()).isCloseTo((100_002 + step.step()) % 7, within(1e-9)));
     }
 

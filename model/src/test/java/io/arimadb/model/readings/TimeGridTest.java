@@ -93,6 +93,47 @@ class TimeGridTest {
     }
 
     @Test
+    void oneWeekendWithoutRowsIsAGap() {
+        SeriesPlan plan = toSeries(listWeekdayKeys(2, 30 * MINUTE), KeyType.TIMESTAMP, OnGap.INTERPOLATE)
+                .plan();
+
+        assertThat(plan.grid().kind()).isEqualTo(TimeGrid.Kind.FIXED);
+        assertThat(plan.warning()).contains("1 gap and 96 missing readings");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30", "5", "1"})
+    void weekdaysAreFoundAtEveryLength(int minuteCount) {
+        for (int weekCount = 3; weekCount <= 70; weekCount++) {
+            long[] keys = listWeekdayKeys(weekCount, minuteCount * MINUTE);
+
+            assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR)
+                            .plan()
+                            .grid()
+                            .kind())
+                    .as("%d weeks", weekCount)
+                    .isEqualTo(TimeGrid.Kind.WEEKDAYS);
+        }
+    }
+
+    @Test
+    void wholeWeeksWithAGapAreNeverWeekdays() {
+        long monday = START.plusDays(1).toEpochDay() * 24 * HOUR;
+        for (int weekCount = 1; weekCount <= 70; weekCount++) {
+            long[] keys = LongStream.range(0, weekCount * 336L + 129)
+                    .filter(i -> i != 5)
+                    .map(i -> monday + i * 30 * MINUTE)
+                    .toArray();
+
+            assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.INTERPOLATE)
+                            .plan()
+                            .grid()
+                            .kind())
+                    .isEqualTo(TimeGrid.Kind.FIXED);
+        }
+    }
+
+    @Test
     void equallyLongYearsAreYears() {
         long[] keys = IntStream.of(2021, 2022, 2023, 2024)
                 .mapToLong(year -> LocalDate.of(year, 1, 1).toEpochDay())
@@ -211,6 +252,14 @@ class TimeGridTest {
         assertThatThrownBy(() -> zones.toSeries(new RowOptions(0, 9, OnDuplicate.ERROR, OnGap.BRIDGE), columns))
                 .hasMessageContainingAll("column \"zone\"", "--period-column")
                 .hasMessageNotContaining("on_duplicate");
+    }
+
+    private static long[] listWeekdayKeys(int weekCount, long step) {
+        long monday = START.plusDays(1).toEpochDay() * 24 * HOUR;
+        return LongStream.range(0, weekCount * 7 * 24 * HOUR / step)
+                .filter(i -> i * step / (24 * HOUR) % 7 < 5)
+                .map(i -> monday + i * step)
+                .toArray();
     }
 
     private static Arguments createCase(String interval, KeyType keyType, IntToLongFunction calendar) {

@@ -1,13 +1,16 @@
 package io.arimadb.rpc.chunk;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.readings.Schedule;
 import io.arimadb.model.readings.SpacingRuns;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.proto.GapFillMessage;
 import io.arimadb.rpc.proto.GridPlacement;
 import io.arimadb.rpc.proto.GridStatisticsMessage;
+import io.arimadb.rpc.proto.ScheduleMessage;
 import io.arimadb.rpc.proto.TimeGridMessage;
 import java.util.Optional;
 
@@ -23,6 +26,14 @@ public final class GridMessages {
                 .setKeysPerDay(grid.keysPerDay())
                 .setOffsetInMonth(grid.offsetInMonth())
                 .setZoneId(grid.zoneId())
+                .build();
+    }
+
+    public static ScheduleMessage toMessage(Schedule schedule) {
+        return ScheduleMessage.newBuilder()
+                .setGrid(toMessage(schedule.grid()))
+                .setCycleLength(schedule.cycleLength())
+                .addAllRunBounds(schedule.runBounds().asList())
                 .build();
     }
 
@@ -67,6 +78,13 @@ public final class GridMessages {
                 message.getKeysPerDay(),
                 message.getOffsetInMonth(),
                 message.getZoneId());
+    }
+
+    public static Schedule toSchedule(ScheduleMessage message) {
+        return new Schedule(
+                toGrid(message.getGrid()),
+                message.getCycleLength(),
+                ImmutableIntArray.copyOf(message.getRunBoundsList()));
     }
 
     public static GridSelection toSelection(GridPlacement placement) {

@@ -12,6 +12,7 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
@@ -24,6 +25,7 @@ import io.arimadb.storage.ColumnVector;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that forecast with a fitted model. */
 final class ForecastFunctions {
@@ -32,6 +34,7 @@ final class ForecastFunctions {
 
     private static final int DEFAULT_STEP_COUNT = 48;
     private static final Parameter LEVEL = Parameter.createOptional("level", PgType.FLOAT8);
+    private static final Parameter VARIANCE = Parameter.createOptional("variance", PgType.TEXT);
 
     static final SqlFunction<ForecastRow> FORECAST = new SqlFunction<>(
             "arima_forecast",
@@ -39,7 +42,8 @@ final class ForecastFunctions {
                     FIT_ID,
                     Parameter.createOptional("steps", PgType.INT4),
                     LEVEL,
-                    Parameter.createOptional("from_newest_rows", PgType.BOOL)),
+                    Parameter.createOptional("from_newest_rows", PgType.BOOL),
+                    VARIANCE),
             createRowType(PgType.TEXT),
             ForecastFunctions::computeForecastRows,
             call -> createRowType(getTimeType(call)));
@@ -51,7 +55,8 @@ final class ForecastFunctions {
                     Parameter.createRequired("steps", PgType.INT4),
                     Parameter.createRequired("origin_count", PgType.INT4),
                     LEVEL,
-                    Parameter.createOptional("naive_period", PgType.INT4)),
+                    Parameter.createOptional("naive_period", PgType.INT4),
+                    VARIANCE),
             new RowType<BacktestResult>()
                     .withColumn("steps", PgType.INT4, BacktestResult::stepCount)
                     .withColumn("origin_count", PgType.INT4, BacktestResult::originCount)
@@ -81,6 +86,7 @@ final class ForecastFunctions {
                                     getLevel(call),
                                     call.findArgument("naive_period", Integer.class)
                                             .orElse(0)),
+                            getVarianceMode(call),
                             call.scope().getContext()::sendWarning)));
 
     record ForecastRow(ForecastStep step, PgType timeType, Object time, ZoneId timeZone) {
@@ -102,6 +108,10 @@ final class ForecastFunctions {
         return call.findArgument(LEVEL.name(), Double.class).orElse(DEFAULT_LEVEL);
     }
 
+    private static @Nullable VarianceMode getVarianceMode(FunctionCall call) {
+        return call.findEnum(VARIANCE.name(), VarianceMode.class).orElse(null);
+    }
+
     private static RowType<ForecastRow> createRowType(PgType timeType) {
         return new RowType<ForecastRow>()
                 .withColumn("step", PgType.INT4, row -> row.step().step())
@@ -120,15 +130,29 @@ final class ForecastFunctions {
         }
     }
 
-    /** Returns a forecast that stays reserved in the memory budget until the statement ends. */
+    /** Returns a forecast that stays reserved in the memory budget until the statement ends, and sends its warnings. */
     static Forecast computeForecast(
-            StatementScope scope, long fitId, int stepCount, double level, boolean fromNewestRows) {
+            StatementScope scope,
+            long fitId,
+            int stepCount,
+            double level,
+            boolean fromNewestRows,
+            @Nullable VarianceMode varianceMode) {
         Forecaster.checkArguments(stepCount, level);
-        return scope.computeRows(
+        Forecast forecast = scope.computeRows(
                 "a forecast",
                 stepCount,
                 () -> scope.getFits()
-                        .forecast(fitId, stepCount, level, fromNewestRows, scope.getContext()::sendWarning));
+                        .forecast(
+                                fitId,
+                                stepCount,
+                                level,
+                                fromNewestRows,
+                                varianceMode,
+                                scope.getContext()::sendWarning));
+        ForecastWarnings.findWarning(scope.getTables(), scope.getFits().getCompleteFit(fitId), forecast, fromNewestRows)
+                .ifPresent(scope.getContext()::sendWarning);
+        return forecast;
     }
 
     private static List<ForecastRow> computeForecastRows(FunctionCall call) {
@@ -137,7 +161,8 @@ final class ForecastFunctions {
                 getFitId(call),
                 call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
                 getLevel(call),
-                call.findArgument("from_newest_rows", Boolean.class).orElse(false));
+                call.findArgument("from_newest_rows", Boolean.class).orElse(false),
+                getVarianceMode(call));
         ColumnVector times = new ColumnVector(forecast.timeColumnType());
         forecast.steps().forEach(step -> times.appendLong(forecast.getKey(step)));
         ZoneId timeZone = call.scope().getContext().getTimeZone();

@@ -16,6 +16,7 @@ import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.RowType;
@@ -90,7 +91,12 @@ final class MadlibFunctions {
         String outputTable = getOutputName(call, "");
         long fitId = readFitId(scope.getTables(), MadlibArguments.getIdentifier(call, "model_table"));
         Forecast forecast = ForecastFunctions.computeForecast(
-                scope, fitId, call.getArgument("steps_ahead", Integer.class), ForecastFunctions.DEFAULT_LEVEL, true);
+                scope,
+                fitId,
+                call.getArgument("steps_ahead", Integer.class),
+                ForecastFunctions.DEFAULT_LEVEL,
+                true,
+                VarianceMode.POOLED);
         RowType<ForecastStep> columns = new RowType<ForecastStep>()
                 .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
                 .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);

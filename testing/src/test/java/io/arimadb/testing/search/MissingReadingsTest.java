@@ -15,6 +15,7 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.readings.LocalTimedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
@@ -72,18 +73,18 @@ class MissingReadingsTest {
             assertThat(fitted.plan().warning()).contains("gap after time", "is off the interval of 100");
             assertThat(fit.toDoubles()[1]).isEqualTo((double) early.getValues().getRowCount());
             assertThat(fit.toDoubles()[2]).isCloseTo(model.getLogLikelihood(), withinPercentage(1e-6));
-            List<ForecastStep> steps = Forecaster.forecastFromEnd(model, early, 9, 0.95);
+            List<ForecastStep> steps = computeForecast(model, early);
             assertColumn(session, "upper_bound FROM arima_forecast(" + fitId + ", 9)", steps, ForecastStep::upperBound);
             assertColumn(
                     session,
                     "upper_bound FROM arima_forecast(" + fitId + ", 9, from_newest_rows => true)",
-                    Forecaster.forecastFromEnd(model, all, 9, 0.95),
+                    computeForecast(model, all),
                     ForecastStep::upperBound);
             assertColumn(
                     session,
                     "rmse FROM arima_backtest(" + fitId + ", 10, 80)",
                     List.of(new Backtest(10, 80, 0.95, 0)
-                            .run(model, all, early.getValues().getRowCount())),
+                            .run(model, all, early.getValues().getRowCount(), VarianceMode.RECENT)),
                     (BacktestResult result) -> result.model().rmse());
             assertColumn(
                     session,
@@ -114,7 +115,7 @@ class MissingReadingsTest {
             Result forecast = query(
                     session,
                     "SELECT time, round(forecast / 10) FROM arima_forecast(" + fitId
-                            + ", 3, from_newest_rows => true)");
+                            + ", 3, from_newest_rows => true, variance => 'pooled')");
 
             assertThat(forecast.toDoubles()).containsExactly(new double[] {612, 0, 613, 1, 614, 2}, within(0.0));
             assertThat(forecast.warnings)
@@ -161,6 +162,11 @@ class MissingReadingsTest {
             readings.keys()[i] = gridKey + (extra || defect == 2 ? 7 : 0);
         }
         return readings;
+    }
+
+    private static List<ForecastStep> computeForecast(FittedModel model, TimedSeries series) {
+        Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(model, series, 9, 0.95);
+        return forecast.recentVariance().scaleIntervals(forecast.steps());
     }
 
     private static Readings.Series select(Readings readings, long lastKey, OnGap onGap) {

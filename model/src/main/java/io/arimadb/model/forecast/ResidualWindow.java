@@ -1,0 +1,161 @@
+package io.arimadb.model.forecast;
+
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.FittedModel;
+import java.util.Arrays;
+
+/**
+ * The latest residuals of a model, from which it estimates the {@link RecentVariance}. Of several nested windows it takes
+ * the longest, and then each shorter one whose mean square differs significantly from that of the one taken before. The
+ * residuals in that window give the errors of the forecasts from all its origins. See journal/interval-variance.md.
+ */
+final class ResidualWindow {
+    /** The shortest window is rounded up to whole seasons, because the variance of load depends on the time of day. */
+    private static final int MIN_LENGTH = 256;
+
+    /** Each further window is twice as long, up to this length. */
+    private static final int MAX_DOUBLED_LENGTH = 3000;
+
+    /** A step is measured if the window is at least this many times as long. */
+    private static final int MIN_DISJOINT_ORIGIN_COUNT = 4;
+
+    /** The errors of the steps up to this one are tested against the pooled variance. */
+    private static final int MAX_TESTED_STEP = 16;
+
+    /** In standard errors of the logarithm of a mean square. */
+    private static final double CRITICAL_VALUE = 3.5;
+
+    private static final int BATCH_COUNT = 8;
+
+    private final double pooledDeviation;
+    private final int minLength;
+    private final double[] impulseResponse;
+
+    /** A ring buffer of residuals, in units of {@link #pooledDeviation}. */
+    private final double[] residuals;
+
+    private long residualCount;
+
+    ResidualWindow(FittedModel model) {
+        pooledDeviation = Math.sqrt(model.getResidualVariance());
+        minLength = getMinLength(model);
+        residuals = new double[getCapacity(model)];
+        impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
+    }
+
+    /** Returns the length of the longest window. */
+    static int getCapacity(FittedModel model) {
+        int minLength = getMinLength(model);
+        return minLength * Math.max(1, Integer.highestOneBit(MAX_DOUBLED_LENGTH / minLength));
+    }
+
+    /** Ignores NaN, which is the residual of a missing reading. */
+    void addResidual(double residual) {
+        if (!Double.isNaN(residual)) {
+            residuals[(int) (residualCount++ % residuals.length)] = residual / pooledDeviation;
+        }
+    }
+
+    long getResidualCount() {
+        return residualCount;
+    }
+
+    /** Returns about the number of operations of {@link #estimateVariance}. */
+    long estimateOperationCount(int stepCount) {
+        return (long) residuals.length * Math.min(impulseResponse.length, 2 * Math.max(stepCount, MAX_TESTED_STEP));
+    }
+
+    /** The ratios of the first {@code stepCount} steps do not depend on {@code stepCount}. */
+    RecentVariance estimateVariance(int stepCount) {
+        double[] window = chooseWindow();
+        ImmutableDoubleArray.Builder ratios = ImmutableDoubleArray.builder();
+        boolean isSignificant = false;
+        // Element i is the error of the forecast of reading i at the current step.
+        double[] errors = new double[window.length];
+        double modelVariance = 0;
+        for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
+            int firstStep = RecentVariance.getLastStep(bin - 1) + 1;
+            int lastStep = RecentVariance.getLastStep(bin);
+            double[] squares = new double[window.length - lastStep + 1];
+            for (int step = firstStep; step <= lastStep; step++) {
+                double response = impulseResponse[step - 1];
+                for (int i = step - 1; i < errors.length; i++) {
+                    errors[i] += response * window[i - step + 1];
+                }
+                modelVariance += response * response;
+                double weight = 1 / (modelVariance * (lastStep - firstStep + 1));
+                for (int i = 0; i < squares.length; i++) {
+                    squares[i] += weight * errors[i + lastStep - 1] * errors[i + lastStep - 1];
+                }
+            }
+            ratios.add(computeMean(squares, 0, squares.length));
+            isSignificant |= lastStep <= MAX_TESTED_STEP && differsSignificantly(squares, lastStep, 1);
+            if (lastStep >= MAX_TESTED_STEP && (!isSignificant || firstStep >= stepCount)) {
+                break;
+            }
+        }
+        return isSignificant ? new RecentVariance(ratios.build(), window.length) : RecentVariance.POOLED;
+    }
+
+    /** Returns the residuals of the chosen window, oldest first; none if there are too few for the shortest. */
+    private double[] chooseWindow() {
+        int next = (int) (residualCount % residuals.length);
+        double[] ordered = new double[residuals.length];
+        System.arraycopy(residuals, next, ordered, 0, residuals.length - next);
+        System.arraycopy(residuals, 0, ordered, residuals.length - next, next);
+        int chosenLength = 0;
+        double chosenMean = 1;
+        for (int length = ordered.length; length >= minLength; length /= 2) {
+            double[] squares = new double[length];
+            for (int i = 0; i < length; i++) {
+                squares[i] = ordered[ordered.length - length + i] * ordered[ordered.length - length + i];
+            }
+            if (length <= residualCount && (chosenLength == 0 || differsSignificantly(squares, 1, chosenMean))) {
+                chosenLength = length;
+                chosenMean = computeMean(squares, 0, length);
+            }
+        }
+        return Arrays.copyOfRange(ordered, ordered.length - chosenLength, ordered.length);
+    }
+
+    /**
+     * Tests the mean of the squared errors at {@code step}. Its standard error is the largest of three: for overlapping
+     * normal errors, for the errors' own kurtosis, and from batch means, which allow for clusters of large errors.
+     */
+    private static boolean differsSignificantly(double[] squares, int step, double expectedMean) {
+        double[] batchMeans = new double[BATCH_COUNT];
+        Arrays.setAll(
+                batchMeans,
+                batch -> computeMean(
+                        squares, batch * squares.length / BATCH_COUNT, (batch + 1) * squares.length / BATCH_COUNT));
+        double mean = computeMean(squares, 0, squares.length);
+        double relativeVariance = Math.max(
+                2.0 * step / squares.length,
+                Math.max(computeRelativeVariance(squares, mean), computeRelativeVariance(batchMeans, mean)));
+        // A window of zeros, as from a stuck meter, is not evidence: it would give an interval of width 0.
+        return mean > 0 && Math.abs(StrictMath.log(mean / expectedMean)) > CRITICAL_VALUE * Math.sqrt(relativeVariance);
+    }
+
+    private static double computeMean(double[] values, int start, int end) {
+        double sum = 0;
+        for (int i = start; i < end; i++) {
+            sum += values[i];
+        }
+        return sum / (end - start);
+    }
+
+    /** Returns the squared relative standard error of {@code mean}, if {@code values} are independent. */
+    private static double computeRelativeVariance(double[] values, double mean) {
+        double scale = 1 / mean;
+        double sum = 0;
+        for (double value : values) {
+            sum += (value * scale - 1) * (value * scale - 1);
+        }
+        return sum / values.length / (values.length - 1);
+    }
+
+    private static int getMinLength(FittedModel model) {
+        int period = Forecaster.getPeriod(model);
+        return Math.ceilDiv(MIN_LENGTH, period) * period;
+    }
+}

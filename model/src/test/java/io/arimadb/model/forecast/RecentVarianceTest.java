@@ -1,0 +1,152 @@
+package io.arimadb.model.forecast;
+
+import static io.arimadb.model.FitAssertions.fitSequential;
+import static io.arimadb.model.TestSeries.applyFactor;
+import static io.arimadb.model.TestSeries.simulateAr1;
+import static io.arimadb.model.TestSeries.simulateArma;
+import static io.arimadb.model.readings.TestReadings.toTimedSeries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.summary.Residuals;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecentVarianceTest {
+    private static final int FEEDER_ROW_COUNT = 26 * 336;
+
+    /** The rows of a feeder before its first tested origin. */
+    private static final int SETTLING_ROW_COUNT = 2000;
+
+    /** Coprime to the day, so that the origins fall on all its half hours. */
+    private static final int STEP_COUNT = 47;
+
+    @ParameterizedTest
+    @CsvSource({"'(2,1,2)', 0", "'(2,1,2)', 0.02", "'(2,0,1)(0,1,1)[48]', 0"})
+    void intervalsCoverSmallAndLargeFeeders(String order, double missingFraction) {
+        List<double[]> feeders = LongStream.rangeClosed(1, 10)
+                .mapToObj(RecentVarianceTest::generateFeeder)
+                .toList();
+        double[] values = feeders.stream().flatMapToDouble(Arrays::stream).toArray();
+        FittedModel model = fitSequential(values, order);
+        Random random = new Random(1);
+        Arrays.setAll(values, row -> row > 0 && random.nextDouble() < missingFraction ? Double.NaN : values[row]);
+        TimedSeries series = toTimedSeries(values, 3);
+        List<Integer> indexesByScale = IntStream.range(0, feeders.size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> feeders.get(index)[0]))
+                .toList();
+
+        for (int feederIndex : List.of(indexesByScale.getFirst(), indexesByScale.getLast())) {
+            int firstRow = feederIndex * FEEDER_ROW_COUNT + SETTLING_ROW_COUNT;
+            int testedCount = FEEDER_ROW_COUNT - SETTLING_ROW_COUNT - STEP_COUNT;
+            long readingCount =
+                    Arrays.stream(values, 0, firstRow).filter(Double::isFinite).count();
+            for (int stepCount : new int[] {1, STEP_COUNT}) {
+                Backtest backtest = new Backtest(stepCount, testedCount / stepCount, 0.95, 0);
+                assertThat(backtest.run(model, series, readingCount, VarianceMode.RECENT)
+                                .coverage())
+                        .as("%d steps on feeder %d", stepCount, feederIndex)
+                        .isBetween(0.92, 0.98);
+                assertThat(backtest.run(model, series, readingCount, VarianceMode.POOLED)
+                                .coverage())
+                        .satisfies(coverage ->
+                                assertThat(coverage < 0.9 || coverage > 0.99).isTrue());
+            }
+            assertThat(computeForecastCoverage(model, values, firstRow, firstRow + testedCount))
+                    .as("forecasts on feeder %d", feederIndex)
+                    .isBetween(0.92, 0.98);
+        }
+    }
+
+    @Test
+    void aConstantVarianceKeepsThePooledIntervals() {
+        double[] values = simulateAr1(600_000, 3);
+        FittedModel model = fitSequential(values, "(1,0,0)");
+
+        BacktestResult result =
+                new Backtest(1000, 590, 0.95, 0).run(model, toTimedSeries(values, 2), 10_000, VarianceMode.RECENT);
+
+        assertThat(result.recentOriginCount()).isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void aStuckMeterDoesNotGiveAnEmptyInterval() {
+        double[] values = simulateAr1(10_000, 4);
+        Arrays.fill(values, 7000, values.length, 1);
+        FittedModel model = fitSequential(values, "(0,1,0)");
+
+        assertThat(Forecaster.computeEndState(model, toTimedSeries(values, 1)).recentVariance())
+                .isEqualTo(RecentVariance.POOLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'(0,1,2)', -0.4, 0.2",
+        "'(0,1,2)', -1.49999, 0.499995",
+        "'(0,0,2)', -1.2, 0.9999",
+        "'(0,0,1)(0,1,1)[336]', 0.3, -0.999"
+    })
+    void theTailGivesTheResidualsOfAllRows(String orderText, double firstMa, double secondMa) {
+        double[] values = applyFactor(simulateArma(60_000, 5, List.of(), List.of()), 1, 0.5, 0);
+        Order order = Order.parse(orderText);
+        double[] none = {};
+        FittedModel model = new FittedModel(
+                order, new double[] {firstMa, secondMa}, none, values.length, 1, false, 0, 0, none, none);
+        LocalSeries series = LocalSeries.of(values, 4);
+        Residuals residuals = new Residuals(model, series);
+        ResidualWindow expected = new ResidualWindow(model);
+        Arrays.stream(residuals.readValues(50_000, 10_000)).forEach(expected::addResidual);
+        double[] lastResiduals = residuals.readValues(values.length - order.getMaLag(), order.getMaLag());
+
+        RecentVariance variance = TailResiduals.readWindow(model, series, values.length, lastResiduals)
+                .estimateVariance(500);
+
+        assertThat(variance.isPooled()).isFalse();
+        assertThat(variance.ratios().asList())
+                .zipSatisfy(
+                        expected.estimateVariance(500).ratios().asList(),
+                        (ratio, expectedRatio) -> assertThat(ratio).isCloseTo(expectedRatio, withinPercentage(1e-3)));
+    }
+
+    /** Forecasts from the end of growing prefixes of {@code values}. */
+    private static double computeForecastCoverage(FittedModel model, double[] values, int firstRow, int endRow) {
+        int coveredCount = 0;
+        int readingCount = 0;
+        for (int origin = firstRow; origin < endRow; origin += STEP_COUNT) {
+            if (Double.isNaN(values[origin - 1])) {
+                continue;
+            }
+            TimedSeries history = toTimedSeries(Arrays.copyOfRange(values, Math.max(0, origin - 12_000), origin), 1);
+            Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(model, history, STEP_COUNT, 0.95);
+            for (ForecastStep step : forecast.recentVariance().scaleIntervals(forecast.steps())) {
+                double actual = values[origin + step.step() - 1];
+                readingCount += Double.isNaN(actual) ? 0 : 1;
+                coveredCount += actual >= step.lowerBound() && actual <= step.upperBound() ? 1 : 0;
+            }
+        }
+        return (double) coveredCount / readingCount;
+    }
+
+    /** Returns the first 26 weeks of a merged series, which belong to its first feeder. */
+    private static double[] generateFeeder(long seed) {
+        double[] values = new double[FEEDER_ROW_COUNT];
+        new SeriesGenerator(new SeriesSpec(
+                        FEEDER_ROW_COUNT, List.of(), 0, List.of(), 0, 1, seed, false, SeriesSpec.Shape.FEEDERS))
+                .generateValues(values, FEEDER_ROW_COUNT);
+        return values;
+    }
+}

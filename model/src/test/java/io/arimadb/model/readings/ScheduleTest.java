@@ -1,0 +1,110 @@
+package io.arimadb.model.readings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.readings.SeriesColumns.KeyType;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ScheduleTest {
+    private static final LocalDate MONDAY = LocalDate.of(2023, 1, 2);
+    private static final Predicate<LocalDateTime> DAYTIME = time -> time.getHour() >= 9 && time.getHour() < 17;
+    private static final Predicate<LocalDateTime> WEEKDAY =
+            time -> time.getDayOfWeek().getValue() <= 5;
+
+    static Stream<Arguments> listSchedules() {
+        Predicate<LocalDateTime> saturdayMorning = time -> time.getDayOfWeek().getValue() == 6 && time.getHour() < 12;
+        return Stream.of(
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME)),
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(
+                        KeyType.TIMESTAMP,
+                        listKeys("UTC", 1, DAYTIME.and(WEEKDAY).and(time -> time.getHour() != 12))),
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 15, DAYTIME.and(WEEKDAY.or(saturdayMorning)))),
+                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Europe/Berlin", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Brisbane", 30, WEEKDAY)),
+                Arguments.of(
+                        KeyType.DATE,
+                        LongStream.range(0, 400).filter(day -> day % 7 != 3).toArray()),
+                Arguments.of(
+                        KeyType.INTEGER,
+                        LongStream.range(-5000, 0)
+                                .filter(hour -> -hour % 24 < 9)
+                                .toArray()),
+                Arguments.of(
+                        KeyType.INTEGER,
+                        LongStream.range(0, 9000)
+                                .filter(hour -> hour % 24 < 9 && hour % 168 < 120)
+                                .toArray()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSchedules")
+    void continuesTheScheduleDespiteMissingRows(KeyType keyType, long[] keys) {
+        int rowCount = keys.length / 2 + 3;
+        int stepCount = Math.min(5000, keys.length - rowCount);
+        Random random = new Random(1);
+        long[] fittedKeys = IntStream.range(0, rowCount)
+                .filter(row -> row == rowCount - 1 || random.nextInt(100) > 0)
+                .mapToLong(row -> keys[row])
+                .toArray();
+
+        Schedule schedule = ScheduleInference.inferSchedule(toSeries(fittedKeys, keyType, OnGap.CONSECUTIVE));
+
+        assertThat(IntStream.rangeClosed(1, stepCount)
+                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, rowCount + stepCount));
+    }
+
+    @Test
+    void outagesAndRandomGapsAreNoSchedule() {
+        Random random = new Random(2);
+        LocalDateTime start = MONDAY.atStartOfDay();
+        for (Predicate<LocalDateTime> hasRow : List.<Predicate<LocalDateTime>>of(
+                _ -> random.nextInt(20) > 0,
+                _ -> random.nextBoolean(),
+                WEEKDAY.or(time -> time.isAfter(start.plusWeeks(1))).and(time -> time.isBefore(start.plusDays(12))))) {
+            assertThat(ScheduleInference.inferSchedule(
+                            toSeries(listKeys("UTC", 30, hasRow), KeyType.TIMESTAMP, OnGap.CONSECUTIVE)))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void skippedTimesAreMissingReadingsUnlessTheRowsAreConsecutive() {
+        assertThat(ScheduleInference.inferSchedule(
+                        toSeries(listKeys("UTC", 60, DAYTIME), KeyType.TIMESTAMP, OnGap.IGNORE)))
+                .isNull();
+    }
+
+    /** Returns the times of one year at which {@code hasRow} holds on the clock of {@code zoneId}. */
+    private static long[] listKeys(String zoneId, int minuteCount, Predicate<LocalDateTime> hasRow) {
+        return LongStream.range(0, 364 * 1440 / minuteCount)
+                .mapToObj(i -> MONDAY.atStartOfDay().plusMinutes(i * minuteCount))
+                .filter(hasRow)
+                .mapToLong(time -> time.atZone(ZoneId.of(zoneId)).toEpochSecond() * 1_000_000)
+                .toArray();
+    }
+
+    private static TimedSeries toSeries(long[] keys, KeyType keyType, OnGap onGap) {
+        return new LocalTimedSeries(
+                new Readings(keys, new double[keys.length], keys.length)
+                        .toSeries(
+                                new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, onGap),
+                                new SeriesColumns(keyType, Long::toString, List.of())),
+                1);
+    }
+}

@@ -1,0 +1,60 @@
+package io.arimadb.sql.function;
+
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.fit.Forecast;
+import io.arimadb.coordinator.table.Aggregates;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.storage.KeyRange;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Compares the origin of a forecast with its table's current rows. */
+final class ForecastWarnings {
+    private ForecastWarnings() {}
+
+    /** Returns why {@code forecast} does not continue the table's current rows; nothing if the table is dropped. */
+    static Optional<String> findWarning(ReadView tables, FitRow fit, Forecast forecast, boolean fromNewestRows) {
+        TableSnapshot table = tables.getCatalogState()
+                .findTable(fit.request().series().tableName())
+                .orElse(null);
+        if (table == null) {
+            return Optional.empty();
+        }
+        if (!Objects.equals(fit.sourceTableId(), table.id())) {
+            return Optional.of(
+                    "table \"%s\" has been replaced since fit_id %d, and the forecast continues the former table's rows; fit again"
+                            .formatted(table.name(), fit.fitId()));
+        }
+        KeyRange fittedRange = fit.request().series().keyRange();
+        if (!fromNewestRows
+                && table.getRangesChangedSince(fit.snapshotVersion()).overlaps(fittedRange)) {
+            return Optional.of(
+                    "table \"%s\" has changed since fit_id %d, and the forecast continues the rows as they were; set from_newest_rows => true, or fit again"
+                            .formatted(table.name(), fit.fitId()));
+        }
+        long firstKey = forecast.getKey(forecast.steps().getFirst());
+        long lastKey = fromNewestRows ? Long.MAX_VALUE : fittedRange.lastKey();
+        long nullCount = firstKey > lastKey ? 0 : countNulls(tables, table, fit, new KeyRange(firstKey, lastKey));
+        return nullCount == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "column \"%s\" ends in %d missing %s (NULL), so the forecast starts after its last value, at time %s"
+                                .formatted(
+                                        fit.request().series().valueColumn(),
+                                        nullCount,
+                                        nullCount == 1 ? "reading" : "readings",
+                                        forecast.timeColumnType().formatKey(firstKey)));
+    }
+
+    /** Asks the workers only if a block reaches into {@code range}. */
+    private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, KeyRange range) {
+        if (table.getBlocks().stream().noneMatch(block -> block.keyRange().overlaps(range))) {
+            return 0;
+        }
+        int columnIndex = table.schema().getColumnIndex(fit.request().series().valueColumn());
+        Aggregates aggregates = tables.aggregateRows(table.name(), range, List.of(columnIndex));
+        return aggregates.rowCount() - aggregates.columns().getFirst().valueCount();
+    }
+}
