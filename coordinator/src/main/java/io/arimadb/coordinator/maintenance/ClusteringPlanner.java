@@ -31,8 +31,10 @@ final class ClusteringPlanner {
     private final long minRowCount;
     private final List<TableRange> ranges;
 
-    /** The blocks that are no range's base. */
+    /** The blocks that are no range's base, and those of them that are too large to be left to merging. */
     private final List<BlockEntry> otherBlocks;
+
+    private final List<BlockEntry> largeBlocks;
 
     private final KeyRangeSet largeBlockKeys;
 
@@ -50,10 +52,10 @@ final class ClusteringPlanner {
         otherBlocks = table.getBlocks().stream()
                 .filter(block -> !bases.contains(block))
                 .toList();
-        largeBlockKeys = new KeyRangeSet(otherBlocks.stream()
+        largeBlocks = otherBlocks.stream()
                 .filter(block -> block.rowCount() >= minRowCount)
-                .map(BlockEntry::keyRange)
-                .toList());
+                .toList();
+        largeBlockKeys = new KeyRangeSet(Lists.transform(largeBlocks, BlockEntry::keyRange));
     }
 
     /** Returns the most rows of a clustered block: those of a chunk, or fewer if the rows are wide. */
@@ -120,7 +122,7 @@ final class ClusteringPlanner {
     private boolean hasManyLaterBlocks(TableRange range) {
         BlockEntry base = range.baseBlock();
         return base != null
-                && otherBlocks.stream()
+                && largeBlocks.stream()
                         .filter(block -> block.commitOrder().isAfter(base.commitOrder())
                                 && block.keyRange().overlaps(range.keys()))
                         .skip(MAX_LATER_BLOCK_COUNT)

@@ -1,0 +1,44 @@
+# Scattered corrections
+
+## Problem
+
+Settlement replaces about 8,000 single days all over a series in one transaction. In 0.2.0, tombstones were one list in commit
+order. The leader filtered and sorted it for every block, under the lock that every pass needs, and each request repeated the
+ranges for every block. Compaction rewrote one block at a time, and 8,000 tombstones made all of a shuffled table's blocks due at
+once. On 2e8 rows, a search took 8.3 s after the first such transaction and 26 s after the eighth.
+
+## Tombstones
+
+A row is deleted if the latest deletion of its key is later than its block. So only the latest matters, and the tombstones are
+disjoint ranges in key order, each with a commit order. A maximum for each 128 of them lets a query skip the older ones.
+A request has the commit order of each block and its keys' tombstones once; the worker combines them.
+
+| Option | Outcome |
+|---|---|
+| A persistent tree | Not built. A commit copies a list of references, 4 bytes a tombstone, and clustering keeps the list short |
+| Resolved ranges for each run of blocks, cached on the leader | Not built. Each correction adds a block with its own order, so requests would still grow as transactions times tombstones |
+
+## Compaction
+
+| Option | Rows written for each corrected row, at 1e9 rows | Outcome |
+|---|---|---|
+| Rewrite blocks in place, in parallel, at 0.2.0's threshold | 2,600, computed: every block after every transaction | Kept with a higher threshold, for tables without room to cluster |
+| Rewrite a key range from all its blocks, at one tombstone for each 4,096 rows | 85, computed | Chosen |
+| The same at one for each 1,024 rows | 21, computed | Up to a million tombstones in the catalog and in every count of rows |
+
+A rewritten range is committed as a deletion and an insertion that are ordered just after the version that was read. That needs no
+new kind of manifest entry, lets ranges commit independently, and retires a block that spans the table when its last range is done.
+
+Two races showed on paper, and `ManifestHistoryTest` now draws both. A merge that read a block before a range was replaced brought
+the old copies back, and a `TRUNCATE` dropped the tombstone that should have hidden a running compaction's output. The first idea,
+refusing a compaction whose sources had left the table, would have lost a whole table's clustering to the deletion of one small
+block. Instead a table has one compaction at a time, and keeps its tombstones until that ends.
+
+## Result of these two changes alone
+
+`bench corrections --transactions 25`, 2e8 rows, four workers, one run on a machine with a load average near 50. Chunks were still
+rebuilt through the network.
+
+| Warm | After transaction 1 | 2 | 4 | 8 | 16 | 25 |
+|---|---|---|---|---|---|---|
+| 0.6-1.0 s | 2.1 | 1.6 | 1.2 | 2.5 | 0.7 | 1.0 |
