@@ -25,7 +25,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
- * Starts the current code on the data directories of a crashed cluster of release 0.1.0, which the resource {@code
+ * Starts the current code on the data directories of a crashed cluster of each release, which the resource {@code
  * create-fixture} wrote together with that release's query results. Objects named {@code *_snapshot} are in the Raft
  * snapshot, and those named {@code *_log} are in the records after it.
  */
@@ -37,19 +37,43 @@ class UpgradeTest {
     @Test
     void opensDataOfFirstRelease() throws Exception {
         try (ProcessCluster cluster = startCluster("release-0.1.0.tar.gz")) {
-            assertStoredData(cluster);
-            assertUsers(cluster);
+            assertUpgrade(cluster);
+        }
+    }
 
-            // Migrated files must open again.
-            cluster.getCoordinators().forEach(ProcessNode::kill);
-            cluster.getWorkers().forEach(ProcessNode::kill);
-            cluster.startStoppedNodes();
-            assertStoredData(cluster);
-
-            try (Client client = new Client(cluster.connect())) {
-                assertRunningSearchCompletes(client);
-                assertTablesAcceptWrites(client);
+    @Test
+    void opensDataOfSecondRelease() throws Exception {
+        try (ProcessCluster cluster = startCluster("release-0.2.0.tar.gz")) {
+            assertUpgrade(cluster);
+            try (Client client = new Client(cluster.connect("analyst_log", "current password"))) {
+                assertPartialSearchKeepsItsGapPolicy(client);
+                client.executeUpdate("INSERT INTO gaps_log VALUES ('2031-01-01 00:00+00', 2.5)");
+                assertThatThrownBy(() -> client.executeUpdate("DELETE FROM gaps_log"))
+                        .hasFieldOrPropertyWithValue("SQLState", "42501");
             }
+        }
+    }
+
+    private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
+        assertStoredData(cluster);
+        assertUsers(cluster);
+
+        // Migrated files must open again.
+        cluster.getCoordinators().forEach(ProcessNode::kill);
+        cluster.getWorkers().forEach(ProcessNode::kill);
+        cluster.startStoppedNodes();
+        assertStoredData(cluster);
+
+        try (Client client = new Client(cluster.connect())) {
+            assertRunningSearchCompletes(client);
+        }
+        for (String suffix : List.of("snapshot", "log")) {
+            try (Client client = new Client(cluster.connect("analyst_" + suffix, "current password"))) {
+                assertUserKeepsSearches(client, suffix);
+            }
+        }
+        try (Client client = new Client(cluster.connect())) {
+            assertTablesAcceptWrites(client);
         }
     }
 
@@ -127,6 +151,40 @@ class UpgradeTest {
                         client,
                         "SELECT %s FROM arima_fit('demand_log', 'mw', '(1,1,1); (1,0,0)(0,1,1)[48]') ORDER BY fit_id"
                                 .formatted(MODEL_COLUMNS)));
+    }
+
+    /** One of the search's two fits was complete at the crash. */
+    private static void assertPartialSearchKeepsItsGapPolicy(Client client) throws IOException, SQLException {
+        String columns = "model, status, rank, on_gap, row_count, gap_count, round(residual_variance::numeric, 3)";
+        assertThat(copyRows(client, """
+                        SELECT %s FROM arima_wait((SELECT min(search_id) FROM arima_fits WHERE request_id = 'partial'))
+                        ORDER BY fit_id""".formatted(columns)))
+                .hasSize(2)
+                .allMatch(row -> row.contains("complete") && row.contains("bridge"))
+                .isEqualTo(copyRows(
+                        client,
+                        "SELECT %s FROM arima_fit('gaps_log', 'mw', '(0,0,0); (0,3,1)', on_gap => 'bridge') ORDER BY fit_id"
+                                .formatted(columns)));
+    }
+
+    /** A search stays linked to its owner, its {@code request_id} and its table. */
+    private static void assertUserKeepsSearches(Client client, String suffix) throws IOException, SQLException {
+        String searchId = copyRows(
+                        client,
+                        "SELECT search_id FROM arima_fits WHERE owner = current_user AND request_id = '%s'"
+                                .formatted(suffix))
+                .getFirst();
+        assertThat(copyRows(
+                        client,
+                        "SELECT DISTINCT search_id FROM arima_fit('demand_%1$s', 'mw', '(0..2,0..1,0..1)', request_id => '%1$s')"
+                                .formatted(suffix)))
+                .containsExactly(searchId);
+        String fitId = copyRows(client, "SELECT fit_id FROM arima_fits WHERE rank = 1 AND search_id = " + searchId)
+                .getFirst();
+        assertThat(copyRows(client, "SELECT * FROM arima_forecast(%s, 3, from_newest_rows => true)".formatted(fitId)))
+                .hasSize(3);
+        assertThat(copyRows(client, "SELECT * FROM arima_delete(%s)".formatted(searchId)))
+                .isNotEmpty();
     }
 
     private static void assertTablesAcceptWrites(Client client) throws IOException, SQLException {
