@@ -41,6 +41,28 @@ public record FittedModel(
                 lastResiduals);
     }
 
+    /**
+     * Returns this model for the {@code readingCount} rows that are not drawn. A drawn row has a residual of the same variance,
+     * but carries no information.
+     */
+    public FittedModel discountDrawnRows(long readingCount) {
+        int conditioningCount = order.getConditioningRowCount();
+        double share = (double) (readingCount - conditioningCount) / (double) (rowCount - conditioningCount);
+        return new FittedModel(
+                order,
+                coefficients,
+                Arrays.stream(standardErrors)
+                        .map(error -> error / Math.sqrt(share))
+                        .toArray(),
+                readingCount,
+                sumOfSquares * share,
+                atBoundary,
+                iterationCount,
+                passCount,
+                lastValues,
+                lastResiduals);
+    }
+
     public boolean hasMean() {
         return coefficients.length > order.getCoefficientCount();
     }

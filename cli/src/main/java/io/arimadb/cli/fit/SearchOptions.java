@@ -54,8 +54,8 @@ final class SearchOptions {
 
     @Option(
             names = "--on-gap",
-            paramLabel = "error|bridge|interpolate|ignore|consecutive",
-            description = "Default: error for a seasonal order, else bridge.")
+            paramLabel = "draw|error|bridge|interpolate|ignore|consecutive",
+            description = "Default: draw.")
     @Nullable
     OnGap onGap;
 

@@ -23,9 +23,11 @@ import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -40,6 +42,7 @@ final class SeriesAssembler {
 
     private final ChunkDispatcher dispatcher;
     private final SeriesContext context;
+    private final SeriesMemory memory;
     private final RowOptions options;
     private final KeyRange selectedKeys;
     private final SeriesColumns columns;
@@ -53,9 +56,14 @@ final class SeriesAssembler {
 
     /** Builds the chunks that do not exist yet. Throws {@code INVALID_SERIES} if the options reject the rows. */
     SeriesAssembler(
-            ChunkDispatcher dispatcher, SeriesContext context, SeriesRequest request, List<Chunk> storedChunks) {
+            ChunkDispatcher dispatcher,
+            SeriesContext context,
+            SeriesMemory memory,
+            SeriesRequest request,
+            List<Chunk> storedChunks) {
         this.dispatcher = dispatcher;
         this.context = context;
+        this.memory = memory;
         options = request.rowOptions();
         selectedKeys = new KeyRange(options.firstKey(), options.lastKey());
         columns = SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
@@ -71,7 +79,7 @@ final class SeriesAssembler {
         plan = SeriesPlan.create(
                 statistics,
                 new KeySample(keys.readKeys(KeySample.chooseWindows(statistics.keyCount()))),
-                options.onGap(),
+                options,
                 columns,
                 request.modelGrid(),
                 (grid, fill) -> scanChunks(grid, fill).stream()
@@ -134,6 +142,7 @@ final class SeriesAssembler {
             return Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics));
         }
         List<GridStatistics> scans = scanChunks(plan.grid(), fill);
+        Iterator<DrawInputs> drawInputs = planDraws(fill, scans).iterator();
         List<SeriesPart> parts = new ArrayList<>();
         GridStatistics preceding = GridStatistics.EMPTY;
         for (int i = 0; i < chunks.size(); i++) {
@@ -142,7 +151,8 @@ final class SeriesAssembler {
             GridStatistics total = preceding.append(scan, plan.grid(), fill);
             long filledCount = total.filledCount() - preceding.filledCount();
             checkFilledCount(filledCount, scan);
-            if (filledCount == 0 && scan.getOmittedCount() == 0) {
+            DrawInputs inputs = scan.readingCount() > 0 && drawInputs.hasNext() ? drawInputs.next() : null;
+            if (filledCount == 0 && scan.getOmittedCount() == 0 && (inputs == null || inputs.getShiftsCount() == 0)) {
                 parts.add(SeriesPart.of(chunk.reference, chunk.statistics));
             } else if (scan.readingCount() > 0) {
                 RowSelection.Builder selection = createSelection(chunk)
@@ -150,12 +160,27 @@ final class SeriesAssembler {
                 if (preceding.readingCount() > 0) {
                     selection.setPrevious(ChunkMessages.toMessage(preceding.last()));
                 }
+                if (inputs != null) {
+                    selection.setDrawInputs(inputs);
+                }
                 int rowCount = (int) (scan.readingCount() + filledCount);
                 parts.add(new SeriesPart(chunk.reference.withSelection(selection.build()), rowCount, 0, 0));
             }
             preceding = total;
         }
         return parts;
+    }
+
+    /** Returns an element for each chunk that has a reading on the grid, or none unless {@code fill} draws. */
+    private List<DrawInputs> planDraws(GapFill fill, List<GridStatistics> scans) {
+        if (fill.kind() != GapFill.Kind.DRAW) {
+            return List.of();
+        }
+        scans.forEach(scan -> checkFilledCount(scan.filledCount(), scan));
+        List<GridStatistics> nonEmptyScans =
+                scans.stream().filter(scan -> scan.readingCount() > 0).toList();
+        return new DrawPlanner(dispatcher, context, memory, plan.grid(), fill, createParts(GapFill.NONE), nonEmptyScans)
+                .planInputs();
     }
 
     private void checkFilledCount(long filledCount, GridStatistics scan) {

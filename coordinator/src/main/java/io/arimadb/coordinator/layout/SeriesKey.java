@@ -1,35 +1,46 @@
 package io.arimadb.coordinator.layout;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.storage.KeyRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Names a series: one column of a table against its time column, under some row options. In one snapshot of the table,
  * equal keys with a gap policy select the same values.
  *
- * @param onGap null for each order's default, which {@link #resolveFor} chooses
+ * @param onGap null for the default, which {@link #resolveFor} chooses
+ * @param seasonalPeriods the seasons that drawn values reproduce, which {@link #resolveFor} takes from an order
  */
 public record SeriesKey(
         String tableName,
         String valueColumn,
         KeyRange keyRange,
         OnDuplicate onDuplicate,
-        @Nullable OnGap onGap) {
+        @Nullable OnGap onGap,
+        List<Integer> seasonalPeriods) {
+
+    public SeriesKey(
+            String tableName, String valueColumn, KeyRange keyRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
+        this(tableName, valueColumn, keyRange, onDuplicate, onGap, List.of());
+    }
 
     /** Names a whole column with the default options. */
     public static SeriesKey of(String tableName, String valueColumn) {
         return new SeriesKey(tableName, valueColumn, KeyRange.ALL, OnDuplicate.ERROR, null);
     }
 
-    /** Returns the series that {@code order} is fitted on. A gap shifts the season, so a seasonal order refuses it. */
+    /** Returns the series that {@code order} is fitted on. */
     public SeriesKey resolveFor(Order order) {
-        return onGap != null ? this : withOnGap(order.isSeasonal() ? OnGap.ERROR : OnGap.BRIDGE);
+        OnGap policy = requireNonNullElse(onGap, OnGap.DRAW);
+        List<Integer> periods = policy == OnGap.DRAW ? order.listSeasonalPeriods() : List.of();
+        return new SeriesKey(tableName, valueColumn, keyRange, onDuplicate, policy, periods);
     }
 
     public SeriesKey withOnGap(OnGap policy) {
@@ -37,11 +48,18 @@ public record SeriesKey(
     }
 
     public SeriesKey withLastKey(long lastKey) {
-        return new SeriesKey(tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap);
+        return new SeriesKey(
+                tableName,
+                valueColumn,
+                new KeyRange(keyRange.firstKey(), lastKey),
+                onDuplicate,
+                onGap,
+                seasonalPeriods);
     }
 
     /** The gap policy must be resolved. */
     public RowOptions toRowOptions() {
-        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap));
+        return new RowOptions(
+                keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasonalPeriods);
     }
 }

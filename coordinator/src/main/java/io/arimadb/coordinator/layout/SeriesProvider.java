@@ -86,7 +86,7 @@ public final class SeriesProvider implements SeriesSource {
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
         try {
             context.startPhase(SeriesPhase.Step.REDISTRIBUTING);
-            SeriesAssembler assembler = new SeriesAssembler(dispatcher, context, request, chunks);
+            SeriesAssembler assembler = new SeriesAssembler(dispatcher, context, memory, request, chunks);
             context.startPhase(SeriesPhase.Step.FITTING);
             Duration passDuration = estimatePassDuration(rowCount, chunks.size(), workers);
             return DistributedSeries.create(

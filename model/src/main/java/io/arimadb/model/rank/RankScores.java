@@ -38,8 +38,8 @@ public record RankScores(Map<Integer, Double> scoresByStartRow) {
     }
 
     /**
-     * Returns the order of a search's complete {@code fits}, best first. Their series are equal, since the default gap
-     * policies differ only on a series with gaps, on which every seasonal order fails.
+     * Returns the order of a search's complete {@code fits}, best first. They have the same readings, and their sums of
+     * squares count no drawn row.
      */
     public static <T> Comparator<T> createComparator(
             Collection<T> fits, Function<T, FittedModel> modelGetter, Function<T, RankScores> scoresGetter) {

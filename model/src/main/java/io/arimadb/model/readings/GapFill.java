@@ -1,21 +1,26 @@
 package io.arimadb.model.readings;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a view fills gaps with rows. A filled row takes the key of the reading that ends its gap, and so belongs to that
  * reading's chunk.
  *
- * @param period for {@link Kind#MARK}, the season whose phase a shortened gap keeps
+ * @param periods the seasons, ascending; a shortened gap keeps the phase of the last
+ * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap is shortened
  */
-public record GapFill(Kind kind, int period) {
-    public static final GapFill NONE = new GapFill(Kind.NONE, 1);
-    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, 1);
-    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, 1);
+public record GapFill(Kind kind, List<Integer> periods, int maxGapLength) {
+    public static final GapFill NONE = new GapFill(Kind.NONE, List.of(), 0);
+    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, List.of(), 0);
+    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, List.of(), 0);
 
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
+
+    private static final int MIN_DRAWN_LENGTH_LIMIT = 32;
+    private static final int MAX_DRAWN_LENGTH_LIMIT = 1024;
 
     /** Longer than the differencing, AR and autocorrelation lags together, even without one period. */
     private static final int MAX_MARKED_LENGTH = 1 << 14;
@@ -31,26 +36,57 @@ public record GapFill(Kind kind, int period) {
          */
         BRIDGE,
         /** One NaN for each missing reading. A gap that is longer than any lag is shortened by whole periods. */
-        MARK
+        MARK,
+        /**
+         * One row for each missing reading, which {@link GapSampler} draws. A long gap is a break, with a fixed number of rows
+         * and a {@link BreakShift}.
+         */
+        DRAW
     }
 
     public static GapFill createMarking(int period) {
-        return new GapFill(Kind.MARK, period);
+        return new GapFill(Kind.MARK, List.of(period), 0);
+    }
+
+    /** A single gap fills at most a quarter of a short series. The limit changes only when {@code readingCount} doubles. */
+    static GapFill createDrawing(List<Integer> periods, long readingCount) {
+        int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
+        // A break has at least two seasons, so that its sides can be compared at equal phases.
+        return new GapFill(Kind.DRAW, periods, periods.isEmpty() ? limit : Math.max(limit, 8 * periods.getLast()));
+    }
+
+    /** Returns the least number of rows for a break. */
+    public int getBreakLength() {
+        return maxGapLength / 4;
+    }
+
+    /** Returns the longest season, or 1. */
+    public int getPeriod() {
+        return periods.isEmpty() ? 1 : periods.getLast();
+    }
+
+    public boolean isBreak(long missingCount) {
+        return kind == Kind.DRAW && missingCount > maxGapLength && getLength(missingCount) < missingCount;
     }
 
     /** Returns the number of rows for a gap of {@code missingCount} readings. */
     public long getLength(long missingCount) {
+        int period = getPeriod();
         long limit = switch (kind) {
             case NONE -> 0;
             case INTERPOLATE -> missingCount;
             case BRIDGE -> Math.clamp((long) Math.sqrt((double) missingCount), MIN_BRIDGE_LIMIT, MAX_BRIDGE_LIMIT);
             case MARK -> MAX_MARKED_LENGTH - Math.floorMod(MAX_MARKED_LENGTH - missingCount, period);
+            case DRAW ->
+                missingCount <= maxGapLength
+                        ? missingCount
+                        : getBreakLength() + Math.floorMod(missingCount - getBreakLength(), period);
         };
         return Math.min(missingCount, limit);
     }
 
     /**
-     * Returns {@code readings}, which have distinct grid times, with their gaps filled.
+     * Returns {@code readings}, which have distinct grid times, with a straight line or NaNs across each gap.
      *
      * @param previous the reading before these; the gap that follows it is filled too
      */
@@ -59,7 +95,8 @@ public record GapFill(Kind kind, int period) {
         long rowCount = readings.count();
         for (int i = 0; i < lengths.length; i++) {
             long previousKey = i == 0 && previous != null ? previous.key() : readings.keys()[Math.max(0, i - 1)];
-            lengths[i] = Math.toIntExact(getLength(grid.countMissing(previousKey, readings.keys()[i])));
+            long missingCount = grid.countMissing(previousKey, readings.keys()[i]);
+            lengths[i] = missingCount == 0 ? 0 : Math.toIntExact(getLength(missingCount));
             rowCount += lengths[i];
         }
         long[] keys = new long[Math.toIntExact(rowCount)];

@@ -9,5 +9,7 @@ public enum OnGap {
     /** Fills with {@link GapFill#BRIDGE}, and counts only the readings as rows. */
     BRIDGE,
     /** Declares that nothing is missing: the rows are consecutive whatever their times, in forecasts and diagnostics too. */
-    CONSECUTIVE
+    CONSECUTIVE,
+    /** Fills with the conditional draws of {@link GapSampler}, and counts only the readings as rows. */
+    DRAW
 }

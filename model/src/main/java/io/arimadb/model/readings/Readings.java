@@ -38,22 +38,26 @@ public record Readings(long[] keys, double[] values, int count) {
                 .map(window -> Arrays.copyOfRange(
                         rows.keys, (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
                 .toList());
-        SeriesPlan plan =
-                SeriesPlan.create(selection.statistics, sample, options.onGap(), columns, null, (grid, fill) -> {
-                    GridSelection onGrid = new GridSelection(grid, null, null);
-                    return onGrid.isComplete(selection.statistics)
-                            ? GridStatistics.createComplete(selection.statistics)
-                            : onGrid.describeRows(rows, fill);
-                });
+        SeriesPlan plan = SeriesPlan.create(selection.statistics, sample, options, columns, null, (grid, fill) -> {
+            GridSelection onGrid = new GridSelection(grid, null, null);
+            return onGrid.isComplete(selection.statistics)
+                    ? GridStatistics.createComplete(selection.statistics)
+                    : onGrid.describeRows(rows, fill);
+        });
         Readings kept = plan.statistics().getOmittedCount() == 0
                 ? rows
                 : new GridSelection(plan.grid(), null, null).selectReadings(rows);
-        Readings filled =
-                plan.statistics().filledCount() == 0 ? kept : plan.fill().fillGaps(kept, plan.grid(), null);
+        Readings filled = plan.statistics().filledCount() == 0 ? kept : kept.fillGaps(plan);
         return filled.count == filled.keys.length
                 ? new Series(filled.keys, filled.values, plan)
                 : new Series(
                         Arrays.copyOf(filled.keys, filled.count), Arrays.copyOf(filled.values, filled.count), plan);
+    }
+
+    private Readings fillGaps(SeriesPlan plan) {
+        return plan.fill().kind() == GapFill.Kind.DRAW
+                ? new GapSampler(plan.grid(), plan.fill()).fillSeries(this)
+                : plan.fill().fillGaps(this, plan.grid(), null);
     }
 
     /** Keeps one reading for each time in an inclusive range. The result does not depend on the order of duplicates. */

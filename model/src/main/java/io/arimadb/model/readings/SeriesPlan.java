@@ -24,7 +24,7 @@ public record SeriesPlan(
     private static final int MIN_SPACINGS_OF_INTERVAL_CHANGE = 5;
 
     /**
-     * Infers the grid and applies {@code onGap}, or throws {@code INVALID_SERIES}.
+     * Infers the grid and applies the gap policy, or throws {@code INVALID_SERIES}.
      *
      * @param modelGrid the grid of a model that is applied to the rows; its interval overrides theirs
      * @param scanner describes all rows on a grid; not called if they count as consecutive
@@ -32,10 +32,11 @@ public record SeriesPlan(
     public static SeriesPlan create(
             ReadingStatistics rows,
             KeySample sample,
-            OnGap onGap,
+            RowOptions options,
             SeriesColumns columns,
             @Nullable TimeGrid modelGrid,
             BiFunction<TimeGrid, GapFill, GridStatistics> scanner) {
+        OnGap onGap = options.onGap();
         TimeGrid inferred = GridInference.inferGrid(rows, sample, columns.keyType());
         TimeGrid grid = modelGrid == null || modelGrid.hasSameInterval(inferred) ? inferred : modelGrid;
         if (onGap == OnGap.CONSECUTIVE || grid.kind() == TimeGrid.Kind.NONE || rows.keyCount() == 0) {
@@ -52,19 +53,20 @@ public record SeriesPlan(
         GapFill fill = switch (onGap) {
             case INTERPOLATE -> GapFill.INTERPOLATE;
             case BRIDGE -> GapFill.BRIDGE;
+            case DRAW -> GapFill.createDrawing(options.seasonalPeriods(), rows.keyCount());
             default -> GapFill.NONE;
         };
         GridStatistics statistics = scanner.apply(grid, fill);
         String warning = describeDefects(grid, statistics, columns);
         if (onGap == OnGap.ERROR && statistics.missingCount() > 0) {
-            throw createException(warning + "; set on_gap => 'interpolate'");
+            throw createException(warning + "; set on_gap => 'draw'");
         }
         if (statistics.filledCount() <= statistics.readingCount()) {
             return new SeriesPlan(grid, statistics, onGap, fill, columns, warning);
         }
         String advice = "narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing";
-        if (onGap == OnGap.INTERPOLATE) {
-            throw createException(warning + "; interpolation fills at most half of a series, so " + advice);
+        if (onGap == OnGap.INTERPOLATE || !fill.periods().isEmpty()) {
+            throw createException(warning + "; at most half of a series can be filled, so " + advice);
         }
         return new SeriesPlan(
                 grid,
@@ -77,14 +79,16 @@ public record SeriesPlan(
 
     /** Returns {@code model}, which was estimated on this plan's rows, with the row count that its fit reports. */
     public FittedModel adjustRowCount(FittedModel model) {
-        if (onGap != OnGap.BRIDGE || statistics.filledCount() == 0) {
+        if (onGap == OnGap.INTERPOLATE || statistics.filledCount() == 0) {
             return model;
         }
         Arguments.checkRowCount(
                 "order " + model.order(),
                 statistics.readingCount(),
                 model.order().getConditioningRowCount() + (long) model.getParameterCount());
-        return model.withRowCount(statistics.readingCount());
+        return onGap == OnGap.BRIDGE
+                ? model.withRowCount(statistics.readingCount())
+                : model.discountDrawnRows(statistics.readingCount());
     }
 
     private static String describeDefects(TimeGrid grid, GridStatistics statistics, SeriesColumns columns) {

@@ -1,17 +1,21 @@
 package io.arimadb.rpc.chunk;
 
 import com.google.common.primitives.ImmutableIntArray;
+import io.arimadb.model.readings.BreakShift;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.GridStatistics;
 import io.arimadb.model.readings.Schedule;
 import io.arimadb.model.readings.SpacingRuns;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.proto.BreakShiftMessage;
+import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.GapFillMessage;
 import io.arimadb.rpc.proto.GridPlacement;
 import io.arimadb.rpc.proto.GridStatisticsMessage;
 import io.arimadb.rpc.proto.ScheduleMessage;
 import io.arimadb.rpc.proto.TimeGridMessage;
+import java.util.List;
 import java.util.Optional;
 
 /** Converts between the messages of {@code time_grid.proto} and the types that they carry. */
@@ -40,7 +44,10 @@ public final class GridMessages {
     public static GridPlacement toMessage(GridSelection selection, GapFill fill) {
         GridPlacement.Builder placement = GridPlacement.newBuilder()
                 .setGrid(toMessage(selection.grid()))
-                .setFill(GapFillMessage.newBuilder().setKind(fill.kind().name()).setPeriod(fill.period()));
+                .setFill(GapFillMessage.newBuilder()
+                        .setKind(fill.kind().name())
+                        .addAllPeriods(fill.periods())
+                        .setMaxGapLength(fill.maxGapLength()));
         Optional.ofNullable(selection.previousKey()).ifPresent(placement::setPreviousKey);
         Optional.ofNullable(selection.nextKey()).ifPresent(placement::setNextKey);
         return placement.build();
@@ -70,6 +77,21 @@ public final class GridMessages {
                 .build();
     }
 
+    public static DrawInputs toMessage(List<BreakShift> shifts, double[] edgeValues) {
+        DrawInputs.Builder inputs = DrawInputs.newBuilder().setEdgeValues(ChunkMessages.encodeDoubles(edgeValues));
+        shifts.forEach(shift -> inputs.addShifts(BreakShiftMessage.newBuilder()
+                .setLastKey(shift.lastKey())
+                .addAllLevels(shift.levels())
+                .setSlope(shift.slope())));
+        return inputs.build();
+    }
+
+    public static List<BreakShift> toShifts(DrawInputs inputs) {
+        return inputs.getShiftsList().stream()
+                .map(shift -> new BreakShift(shift.getLastKey(), shift.getLevelsList(), shift.getSlope()))
+                .toList();
+    }
+
     public static TimeGrid toGrid(TimeGridMessage message) {
         return new TimeGrid(
                 TimeGrid.Kind.valueOf(message.getKind()),
@@ -96,7 +118,7 @@ public final class GridMessages {
 
     public static GapFill toFill(GridPlacement placement) {
         GapFillMessage fill = placement.getFill();
-        return new GapFill(GapFill.Kind.valueOf(fill.getKind()), fill.getPeriod());
+        return new GapFill(GapFill.Kind.valueOf(fill.getKind()), fill.getPeriodsList(), fill.getMaxGapLength());
     }
 
     public static GridStatistics toStatistics(GridStatisticsMessage message) {

@@ -49,7 +49,7 @@ class MissingReadingsTest {
     void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows) throws Exception {
         Readings readings = generateIrregularReadings();
         long lastKey = readings.keys()[5000];
-        Readings.Series fitted = select(readings, lastKey, OnGap.BRIDGE);
+        Readings.Series fitted = select(readings, lastKey, OnGap.DRAW);
         Order order = Order.of(1, 1, 1);
         FittedModel model = fitted.plan()
                 .adjustRowCount(Estimator.fitSequential(

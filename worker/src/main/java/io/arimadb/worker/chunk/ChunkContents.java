@@ -1,20 +1,30 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.arimadb.model.readings.BreakShift;
+import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.Occurrences;
+import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.ChunkImage;
+import io.arimadb.rpc.proto.GridPlacement;
+import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.GridSorter.FullGrid;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.LongCodec;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
 
 /** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed keys. */
 final class ChunkContents implements AutoCloseable {
@@ -69,6 +79,38 @@ final class ChunkContents implements AutoCloseable {
                 new ChunkContents(pool, image.getContents().size(), image.getRowCount(), image.getDescription());
         image.getContents().copyTo(contents.memory.asByteBuffer());
         return contents;
+    }
+
+    /** Returns the rows that a fit sees of this whole chunk. They depend on nothing but it and {@code options}. */
+    ChunkContents deriveView(MemoryPool pool, RowSelection options) {
+        Readings.Selection selection = toReadings()
+                .select(
+                        options.getRange().getFirstKey(),
+                        options.getRange().getLastKey(),
+                        OnDuplicate.valueOf(options.getOnDuplicate()));
+        Readings rows = options.hasPlacement() ? placeOnGrid(selection.readings(), options) : selection.readings();
+        return fromReadings(pool, rows, selection.statistics());
+    }
+
+    private static Readings placeOnGrid(Readings rows, RowSelection options) {
+        GridSelection onGrid = GridMessages.toSelection(options.getPlacement());
+        GapFill fill = GridMessages.toFill(options.getPlacement());
+        Readings readings = onGrid.selectReadings(rows);
+        Reading previous = options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null;
+        return options.hasDrawInputs()
+                ? new GapSampler(onGrid.grid(), fill)
+                        .fillChunk(
+                                readings,
+                                previous,
+                                GridMessages.toShifts(options.getDrawInputs()),
+                                ChunkMessages.decodeDoubles(
+                                        options.getDrawInputs().getEdgeValues()))
+                : fill.fillGaps(readings, onGrid.grid(), previous);
+    }
+
+    List<Integer> findBreakEnds(GridPlacement placement) {
+        return Ints.asList(BreakShift.findBreakEnds(
+                toReadings(), GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement)));
     }
 
     ChunkImage toImage() {

@@ -162,6 +162,8 @@ final class ChunkProcessor {
                 int firstIndex = item.getReadKeys().getFirstIndex();
                 result.addAllKeys(Longs.asList(chunk.decodeKeys())
                         .subList(firstIndex, firstIndex + item.getReadKeys().getCount()));
+            } else if (item.hasFindBreaks()) {
+                result.addAllBreakEnds(chunk.findBreakEnds(item.getFindBreaks()));
             } else if (item.hasScanGrid()) {
                 result.setGridStatistics(GridMessages.toMessage(GridMessages.toSelection(item.getScanGrid())
                         .describeRows(chunk.toReadings(), GridMessages.toFill(item.getScanGrid()))));

@@ -2,16 +2,12 @@ package io.arimadb.worker.chunk;
 
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.GuardedTask;
-import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.rpc.chunk.ChunkMessages;
-import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
-import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.GridSorter.FullGrid;
 import java.time.Duration;
 import java.util.Collection;
@@ -99,7 +95,7 @@ public final class ChunkStore implements AutoCloseable {
     <T> Optional<T> readChunk(ChunkView view, Function<ChunkContents, T> reader) {
         StoredChunk chunk = chunks.get(view);
         if ((chunk == null || chunk.isLost()) && view.hasSelection()) {
-            chunk = readChunk(toWholeView(view.getId()), whole -> deriveView(whole, view.getSelection()))
+            chunk = readChunk(toWholeView(view.getId()), whole -> whole.deriveView(pool, view.getSelection()))
                     .map(derived -> insertChunk(view, derived, false))
                     .orElse(null);
         }
@@ -155,24 +151,6 @@ public final class ChunkStore implements AutoCloseable {
             added.drop();
             return existing;
         });
-    }
-
-    private ChunkContents deriveView(ChunkContents whole, RowSelection options) {
-        Readings.Selection selection = whole.toReadings()
-                .select(
-                        options.getRange().getFirstKey(),
-                        options.getRange().getLastKey(),
-                        OnDuplicate.valueOf(options.getOnDuplicate()));
-        Readings readings = selection.readings();
-        if (options.hasPlacement()) {
-            GridSelection onGrid = GridMessages.toSelection(options.getPlacement());
-            readings = GridMessages.toFill(options.getPlacement())
-                    .fillGaps(
-                            onGrid.selectReadings(readings),
-                            onGrid.grid(),
-                            options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null);
-        }
-        return ChunkContents.fromReadings(pool, readings, selection.statistics());
     }
 
     /** Spares {@code newest} if a fit needs it, so that work advances under any budget. */

@@ -1,0 +1,263 @@
+package io.arimadb.coordinator.layout;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkDispatcher;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.model.readings.BreakShift;
+import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.readings.GridSelection;
+import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.readings.KeySample;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.GridMessages;
+import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.DrawInputs;
+import io.arimadb.rpc.proto.GridPlacement;
+import io.arimadb.rpc.proto.ValueSlice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Computes what each chunk's draws take from other chunks: the shifts of the later breaks, and the values of its edge
+ * windows. Each result is cached under the views that it was read from, so a write recomputes only those near it.
+ */
+final class DrawPlanner {
+    private static final int CONCURRENT_READ_COUNT = 16;
+
+    /** A read's responses, arrays and model, for each of its readings. */
+    private static final int WORKING_BYTES_PER_READING = 128;
+
+    private static final int VIEW_BYTES = 256;
+
+    private final ChunkDispatcher dispatcher;
+    private final SeriesContext context;
+    private final SeriesMemory memory;
+    private final TimeGrid grid;
+    private final GapFill fill;
+    private final List<SeriesPart> parts;
+    private final List<GridStatistics> scans;
+
+    /** The index of each part's first reading, and then the number of readings. */
+    private final long[] boundaries;
+
+    /** {@code count} readings, from the one at {@code offset} in the first of the parts up to {@code endPart}. */
+    private record Range(int firstPart, int endPart, int offset, int count) {}
+
+    /** @param parts the chunks without filled rows, each with its element of {@code scans}, none of them empty */
+    DrawPlanner(
+            ChunkDispatcher dispatcher,
+            SeriesContext context,
+            SeriesMemory memory,
+            TimeGrid grid,
+            GapFill fill,
+            List<SeriesPart> parts,
+            List<GridStatistics> scans) {
+        this.dispatcher = dispatcher;
+        this.context = context;
+        this.memory = memory;
+        this.grid = grid;
+        this.fill = fill;
+        this.parts = parts;
+        this.scans = scans;
+        boundaries = new long[parts.size() + 1];
+        for (int i = 0; i < parts.size(); i++) {
+            boundaries[i + 1] = boundaries[i] + parts.get(i).rowCount();
+        }
+    }
+
+    /** Returns one element for each part. */
+    List<DrawInputs> planInputs() {
+        GapSampler sampler = new GapSampler(grid, fill);
+        int radius = sampler.getEdgeReadingCount();
+        List<BreakShift> shifts = BreakShift.accumulateShifts(
+                mapConcurrently(findBreakEnds(), fill.getBreakLength(), this::measureBreak), grid, fill);
+        List<Readings> edges =
+                mapConcurrently(groupBoundaries(radius), 2 * radius, group -> drawEdges(sampler, group, shifts));
+        List<ImmutableDoubleArray.Builder> edgeValues =
+                parts.stream().map(_ -> ImmutableDoubleArray.builder()).toList();
+        long lastKey = Long.MIN_VALUE;
+        int part = 0;
+        for (Readings rows : edges) {
+            // Adjacent groups can share a window.
+            long previousKey = lastKey;
+            for (int row = 0; row < rows.count(); row++) {
+                if (rows.keys()[row] > previousKey) {
+                    lastKey = rows.keys()[row];
+                    while (lastKey > scans.get(part).last().key()) {
+                        part++;
+                    }
+                    edgeValues.get(part).add(rows.values()[row]);
+                }
+            }
+        }
+        return IntStream.range(0, parts.size())
+                .mapToObj(i -> GridMessages.toMessage(
+                        selectShifts(shifts, i, i + 1),
+                        edgeValues.get(i).build().toArray()))
+                .toList();
+    }
+
+    private List<Long> findBreakEnds() {
+        GridPlacement placement = GridMessages.toMessage(new GridSelection(grid, null, null), fill);
+        // Only a break gets fewer rows than it has missing readings.
+        List<Integer> brokenParts = IntStream.range(0, parts.size())
+                .filter(i -> scans.get(i).filledCount() < scans.get(i).missingCount())
+                .boxed()
+                .toList();
+        List<ChunkItemResult> results = dispatcher.readItems(
+                context,
+                Lists.transform(brokenParts, i -> parts.get(i).reference().chunk()),
+                Lists.transform(
+                        brokenParts,
+                        i -> parts.get(i)
+                                .reference()
+                                .createItem()
+                                .setFindBreaks(placement)
+                                .build()));
+        List<Long> ends = new ArrayList<>();
+        for (int i = 0; i < results.size(); i++) {
+            long firstIndex = boundaries[brokenParts.get(i)];
+            results.get(i).getBreakEndsList().forEach(end -> ends.add(firstIndex + end));
+        }
+        IntStream.range(1, parts.size())
+                .filter(i -> fill.isBreak(countMissingBefore(i)))
+                .forEach(i -> ends.add(boundaries[i]));
+        return ends.stream().sorted().toList();
+    }
+
+    private BreakShift.Break measureBreak(long endIndex) {
+        Range range = createRange(endIndex - fill.getBreakLength(), endIndex + fill.getBreakLength());
+        int relativeIndex = toRelativeIndex(endIndex, range);
+        return (BreakShift.Break) memory.getSharedCache()
+                .getValue(
+                        createCacheKey(range, relativeIndex),
+                        estimateKeyBytes(range) + estimateShiftBytes(),
+                        () -> BreakShift.measureBreak(readRange(range), relativeIndex, grid, fill));
+    }
+
+    /** The boundaries of small chunks share one read. */
+    private List<List<Long>> groupBoundaries(int maxSpan) {
+        List<List<Long>> groups = new ArrayList<>();
+        for (long boundary : boundaries) {
+            if (groups.isEmpty() || boundary - groups.getLast().getFirst() > 2L * maxSpan) {
+                groups.add(new ArrayList<>());
+            }
+            groups.getLast().add(boundary);
+        }
+        return groups;
+    }
+
+    private Readings drawEdges(GapSampler sampler, List<Long> group, List<BreakShift> allShifts) {
+        int radius = sampler.getEdgeReadingCount();
+        Range range = createRange(group.getFirst() - radius, group.getLast() + radius);
+        if (IntStream.range(range.firstPart, range.endPart)
+                .allMatch(i -> scans.get(i).missingCount() == 0 && countMissingBefore(i) == 0)) {
+            return new Readings(new long[0], new double[0], 0);
+        }
+        List<Integer> indexes =
+                group.stream().map(index -> toRelativeIndex(index, range)).toList();
+        List<BreakShift> shifts = selectShifts(allShifts, range.firstPart, range.endPart);
+        Supplier<Readings> drawn = Suppliers.memoize(() -> sampler.drawEdgeWindows(readRange(range), indexes, shifts));
+        // An entry's size must be known before its value, so the row count has an entry of its own.
+        Object key = createCacheKey(range, List.of(indexes, shifts));
+        long keyBytes = estimateKeyBytes(range) + estimateShiftBytes() * shifts.size();
+        int rowCount = (int) memory.getSharedCache()
+                .getValue(key, keyBytes, () -> drawn.get().count());
+        return (Readings) memory.getSharedCache()
+                .getValue(List.of(key), keyBytes + (long) rowCount * (Long.BYTES + Double.BYTES), drawn);
+    }
+
+    private List<BreakShift> selectShifts(List<BreakShift> shifts, int firstPart, int endPart) {
+        return BreakShift.selectShifts(
+                shifts,
+                scans.get(firstPart).firstKey(),
+                scans.get(endPart - 1).last().key());
+    }
+
+    private long countMissingBefore(int part) {
+        return part == 0
+                ? 0
+                : grid.countMissing(
+                        scans.get(part - 1).last().key(), scans.get(part).firstKey());
+    }
+
+    private <I, T> List<T> mapConcurrently(List<I> inputs, int radius, Function<I, T> function) {
+        return memory.callWithMemory(
+                "the draws of missing readings",
+                2L * radius * WORKING_BYTES_PER_READING * Math.min(inputs.size(), CONCURRENT_READ_COUNT),
+                () -> TaskGroup.mapConcurrently(inputs, CONCURRENT_READ_COUNT, function));
+    }
+
+    /** Clips the indexes to the series. */
+    private Range createRange(long firstIndex, long endIndex) {
+        long first = Math.max(0, firstIndex);
+        long end = Math.min(boundaries[parts.size()], endIndex);
+        int firstPart = findPart(first);
+        return new Range(firstPart, findPart(end - 1) + 1, (int) (first - boundaries[firstPart]), (int) (end - first));
+    }
+
+    private int findPart(long readingIndex) {
+        int index = Arrays.binarySearch(boundaries, readingIndex);
+        return index >= 0 ? index : -index - 2;
+    }
+
+    private int toRelativeIndex(long readingIndex, Range range) {
+        return (int) (readingIndex - boundaries[range.firstPart] - range.offset);
+    }
+
+    private Object createCacheKey(Range range, Object arguments) {
+        return List.of(
+                grid,
+                fill,
+                parts.subList(range.firstPart, range.endPart).stream()
+                        .map(part -> part.reference().view())
+                        .toList(),
+                range.offset,
+                range.count,
+                arguments);
+    }
+
+    private long estimateShiftBytes() {
+        return VIEW_BYTES + (long) Double.BYTES * fill.getPeriod();
+    }
+
+    private static long estimateKeyBytes(Range range) {
+        return (long) VIEW_BYTES * (range.endPart - range.firstPart + 1);
+    }
+
+    private Readings readRange(Range range) {
+        List<SeriesPart> sources = parts.subList(range.firstPart, range.endPart);
+        List<ChunkItem> items = new ArrayList<>();
+        int remainingCount = range.count;
+        for (SeriesPart part : sources) {
+            int offset = items.isEmpty() ? range.offset : 0;
+            int count = Math.min(remainingCount, part.rowCount() - offset);
+            items.add(part.reference()
+                    .createItem()
+                    .setRead(ValueSlice.newBuilder().setFirstIndex(offset).setCount(count))
+                    .build());
+            remainingCount -= count;
+        }
+        List<Chunk> chunks = Lists.transform(sources, part -> part.reference().chunk());
+        double[] values = Doubles.concat(dispatcher.readItems(context, chunks, items).stream()
+                .map(result -> ChunkMessages.decodeDoubles(result.getValues()))
+                .toArray(double[][]::new));
+        long[] keys = new KeyReader(dispatcher, context, sources)
+                .readKeys(List.of(new KeySample.Window(range.offset, range.count)))
+                .getFirst();
+        return new Readings(keys, values, range.count);
+    }
+}

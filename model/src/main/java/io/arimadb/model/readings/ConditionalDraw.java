@@ -1,0 +1,228 @@
+package io.arimadb.model.readings;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.arimadb.model.generator.RandomSequence;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
+ * rows. It alternates between fitting and drawing (stochastic EM), so it needs no run of complete rows. The result is a
+ * function of the keys and values alone. See journal/gap-fill.md.
+ */
+final class ConditionalDraw {
+    private static final int MIN_READING_COUNT = 16;
+    private static final int READINGS_PER_LAG = 8;
+    private static final int MAX_DIFFERENCE_COUNT = 2;
+
+    /** Differencing only keeps the normal equations well conditioned. The autoregression models any weaker persistence. */
+    private static final double MIN_VARIANCE_REDUCTION = 1000;
+
+    /** The share of the straight line's bias that may remain. */
+    private static final double BIAS_TOLERANCE = 1e-3;
+
+    private final double[] values;
+
+    /** The rows without a reading, ascending. */
+    private final int[] missingRows;
+
+    /** For each row, its index in {@link #missingRows}, or -1. */
+    private final int[] unknownIndexes;
+
+    /** For each of {@link #missingRows}, a hash of its time. */
+    private final long[] seeds;
+
+    private ConditionalDraw(double[] values, int[] missingRows, long[] seeds) {
+        this.seeds = seeds;
+        this.values = values;
+        this.missingRows = missingRows;
+        unknownIndexes = new int[values.length];
+        Arrays.fill(unknownIndexes, -1);
+        for (int i = 0; i < missingRows.length; i++) {
+            unknownIndexes[missingRows[i]] = i;
+        }
+    }
+
+    /**
+     * Returns the values of {@code rows} from {@code start} up to {@code end}, with a draw in each filled row. The straight
+     * lines remain if the readings are too few for a model, or if a draw overflows.
+     *
+     * @param rows with a straight line across each gap; the first and the last row of the range are readings
+     * @param lags the lags of the model, ascending from 0, of which a short range uses the first
+     */
+    static double[] drawValues(Readings rows, int start, int end, int[] lags) {
+        double[] lines = Arrays.copyOfRange(rows.values(), start, end);
+        long[] keys = Arrays.copyOfRange(rows.keys(), start, end);
+        int[] missingRows = new int[keys.length];
+        int missingCount = 0;
+        double maxMagnitude = 0;
+        for (int row = 0; row < keys.length; row++) {
+            maxMagnitude = Math.abs(lines[row]) > maxMagnitude ? Math.abs(lines[row]) : maxMagnitude;
+            if (row + 1 < keys.length && keys[row] == keys[row + 1]) {
+                missingRows[missingCount++] = row;
+            }
+        }
+        int readingCount = keys.length - missingCount;
+        if (readingCount < MIN_READING_COUNT) {
+            return lines;
+        }
+        double scale = Math.scalb(1.0, -Math.getExponent(maxMagnitude));
+        double[] scaled = new double[lines.length];
+        for (int row = 0; row < scaled.length; row++) {
+            scaled[row] = lines[row] * scale - lines[0] * scale;
+        }
+        long[] seeds = new long[missingCount];
+        for (int i = missingCount - 1; i >= 0; i--) {
+            boolean endsGap = i == missingCount - 1 || missingRows[i + 1] != missingRows[i] + 1;
+            seeds[i] = RandomSequence.mixBits(endsGap ? keys[missingRows[i]] : seeds[i + 1]);
+        }
+        ConditionalDraw draw = new ConditionalDraw(scaled, Arrays.copyOf(missingRows, missingCount), seeds);
+        draw.iterate(Arrays.stream(lags)
+                .limit(1 + readingCount / READINGS_PER_LAG)
+                .filter(lag -> lag <= readingCount / 3)
+                .toArray());
+        for (int row : draw.missingRows) {
+            double value = scaled[row] / scale + lines[0];
+            lines[row] = Double.isFinite(value) ? value : lines[row];
+        }
+        return lines;
+    }
+
+    private void iterate(int[] lags) {
+        // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
+        double contraction = Math.min(3.0 * missingRows.length / values.length, 0.7);
+        int differenceCount = chooseDifferenceCount();
+        int iteration = 0;
+        for (double bias = 1; bias > BIAS_TOLERANCE; bias *= contraction) {
+            // The first rows have too few predecessors, so they are drawn in reversed time.
+            if (missingRows[0] < lags[lags.length - 1] + differenceCount) {
+                Doubles.reverse(values);
+                createReversed().fitAndDraw(lags, differenceCount, iteration++);
+                Doubles.reverse(values);
+            }
+            fitAndDraw(lags, differenceCount, iteration++);
+        }
+    }
+
+    /** Shares {@link #values}, which the caller reverses. */
+    private ConditionalDraw createReversed() {
+        int[] rows =
+                Arrays.stream(missingRows).map(row -> values.length - 1 - row).toArray();
+        long[] reversedSeeds = seeds.clone();
+        Ints.reverse(rows);
+        Longs.reverse(reversedSeeds);
+        return new ConditionalDraw(values, rows, reversedSeeds);
+    }
+
+    private void fitAndDraw(int[] lags, int differenceCount, int iteration) {
+        double[] differences = computeDifferences(differenceCount);
+        double center = subtractMean(differences);
+        drawOnce(Autoregression.fit(differences, lags).integrate(differenceCount, center), iteration);
+    }
+
+    private int chooseDifferenceCount() {
+        int count = 0;
+        for (double energy = computeEnergy(0); count < MAX_DIFFERENCE_COUNT; count++) {
+            double nextEnergy = computeEnergy(count + 1);
+            if (energy <= MIN_VARIANCE_REDUCTION * nextEnergy) {
+                break;
+            }
+            energy = nextEnergy;
+        }
+        return count;
+    }
+
+    private double computeEnergy(int differenceCount) {
+        double[] differences = computeDifferences(differenceCount);
+        subtractMean(differences);
+        return Autoregression.sumProducts(differences, 0, 0, differences.length);
+    }
+
+    private double[] computeDifferences(int differenceCount) {
+        double[] differences = differenceCount == 0 ? values.clone() : values;
+        for (int pass = 0; pass < differenceCount; pass++) {
+            double[] next = new double[differences.length - 1];
+            for (int i = 0; i < next.length; i++) {
+                next[i] = differences[i + 1] - differences[i];
+            }
+            differences = next;
+        }
+        return differences;
+    }
+
+    private static double subtractMean(double[] values) {
+        double mean = Autoregression.sumRange(values, 0, values.length) / values.length;
+        for (int i = 0; i < values.length; i++) {
+            values[i] -= mean;
+        }
+        return mean;
+    }
+
+    /**
+     * The residuals are linear in the missing values, whose precision matrix is thus banded. The rows before the model's
+     * last lag keep their values.
+     */
+    private void drawOnce(Autoregression model, int iteration) {
+        int[] lags = model.lags();
+        double[] weights = model.weights();
+        int maxLag = model.getMaxLag();
+        ProfileCholesky precision = new ProfileCholesky(findFirstColumns(maxLag));
+        double[] steps = new double[missingRows.length];
+        int[] termUnknowns = new int[lags.length];
+        double[] termWeights = new double[lags.length];
+        BitSet equations = findEquations(lags);
+        for (int row = equations.nextSetBit(0); row >= 0; row = equations.nextSetBit(row + 1)) {
+            double residual = -model.intercept();
+            int termCount = 0;
+            for (int i = 0; i < lags.length; i++) {
+                int termRow = row - lags[i];
+                residual += weights[i] * values[termRow];
+                if (unknownIndexes[termRow] >= 0 && termRow >= maxLag) {
+                    termUnknowns[termCount] = unknownIndexes[termRow];
+                    termWeights[termCount++] = weights[i];
+                }
+            }
+            for (int i = 0; i < termCount; i++) {
+                steps[termUnknowns[i]] -= termWeights[i] * residual;
+                for (int j = 0; j <= i; j++) {
+                    precision.addEntry(termUnknowns[j], termUnknowns[i], termWeights[i] * termWeights[j]);
+                }
+            }
+        }
+        precision.factorize();
+        precision.solveLower(steps);
+        for (int i = 0; i < steps.length; i++) {
+            steps[i] += model.deviation() * RandomSequence.getFillNoise(seeds[i], iteration);
+        }
+        precision.solveUpper(steps);
+        for (int i = 0; i < steps.length; i++) {
+            values[missingRows[i]] += steps[i];
+        }
+    }
+
+    /** Returns the rows whose residuals can involve a missing value. */
+    private BitSet findEquations(int[] lags) {
+        int maxLag = lags[lags.length - 1];
+        BitSet equations = new BitSet(values.length);
+        for (int row : missingRows) {
+            for (int lag : lags) {
+                equations.set(Math.min(row + lag, values.length - 1));
+            }
+        }
+        equations.clear(0, maxLag);
+        return equations;
+    }
+
+    private int[] findFirstColumns(int maxLag) {
+        int[] firstColumns = new int[missingRows.length];
+        for (int i = 0, column = 0; i < firstColumns.length; i++) {
+            while (missingRows[i] - missingRows[column] > maxLag) {
+                column++;
+            }
+            firstColumns[i] = column;
+        }
+        return firstColumns;
+    }
+}

@@ -1,0 +1,218 @@
+package io.arimadb.model.readings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.Estimator;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class GapSamplerTest {
+    private static final int ROW_COUNT = 10_000;
+    private static final int SEED_COUNT = 8;
+
+    /** The parameters of a process, with the order that fits it. A seasonal one is the airline model. */
+    private enum Process {
+        WHITE_NOISE("(0,0,1)", 0, 0, 100),
+        NEGATIVE_AR("(1,0,0)", -0.6, 0, 0),
+        PERSISTENT_AR("(1,0,0)", 0.99, 0, 0.5),
+        ARIMA("(1,1,1)", 0.5, 0.4, 0),
+        DRIFT("(0,1,1)", 0, -0.5, 1),
+        TWICE_INTEGRATED("(0,2,1)", 0, -0.5, 0),
+        SEASONAL("(0,1,1)(0,1,1)[12]", 0, -0.4, 0);
+
+        private final String orderText;
+        private final double ar;
+        private final double ma;
+        private final double intercept;
+
+        Process(String orderText, double ar, double ma, double intercept) {
+            this.orderText = orderText;
+            this.ar = ar;
+            this.ma = ma;
+            this.intercept = intercept;
+        }
+
+        Order getOrder() {
+            return Order.parse(orderText);
+        }
+
+        double[] generateValues(int rowCount, int seed) {
+            SplittableRandom random = new SplittableRandom(seed);
+            double[] noise = IntStream.range(0, rowCount)
+                    .mapToDouble(_ -> random.nextGaussian())
+                    .toArray();
+            double[] values = new double[rowCount];
+            for (int period : getOrder().listSeasonalPeriods()) {
+                for (int row = rowCount - 1; row >= period; row--) {
+                    noise[row] -= 0.6 * noise[row - period];
+                }
+            }
+            values[0] = intercept / (1 - ar) + noise[0];
+            for (int row = 1; row < rowCount; row++) {
+                values[row] = intercept + ar * values[row - 1] + noise[row] + ma * noise[row - 1];
+            }
+            for (int period : getOrder().listDifferencePeriods()) {
+                for (int row = period; row < rowCount; row++) {
+                    values[row] += values[row - period];
+                }
+            }
+            return values;
+        }
+
+        /** The draws depend on the keys, so independent trials need a different {@code firstKey}. */
+        FittedModel fitModel(double[] values, IntPredicate isMissing, long firstKey) {
+            Readings.Series series = createSeries(
+                    firstKey,
+                    values.length,
+                    row -> values[row],
+                    isMissing,
+                    getOrder().listSeasonalPeriods());
+            return series.plan()
+                    .adjustRowCount(Estimator.fitSequential(
+                            MemorySegment.ofArray(series.values()),
+                            new int[] {series.values().length},
+                            getOrder(),
+                            FitOptions.DEFAULT.withIncludeMean(intercept != 0)));
+        }
+    }
+
+    private enum Pattern {
+        ONE_PERCENT,
+        TEN_PERCENT,
+        EVERY_TENTH,
+        RUNS_OF_48,
+        HOLE_OF_1000,
+        HOLE_OF_1500;
+
+        IntPredicate createMask(int rowCount, int seed) {
+            double[] uniform = new SplittableRandom(-seed).doubles(rowCount).toArray();
+            return row -> switch (this) {
+                case ONE_PERCENT -> uniform[row] < 0.01;
+                case TEN_PERCENT -> uniform[row] < 0.1;
+                case EVERY_TENTH -> row % 10 == 3;
+                case RUNS_OF_48 -> uniform[row / 48] < 0.1;
+                case HOLE_OF_1000 -> row >= 5000 && row < 6000;
+                case HOLE_OF_1500 -> row >= 5000 && row < 6500;
+            };
+        }
+    }
+
+    static Stream<Arguments> listCases() {
+        return Arrays.stream(Process.values())
+                .flatMap(process -> Arrays.stream(Pattern.values()).map(pattern -> Arguments.of(process, pattern)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void estimatesMatchThoseOfTheCompleteSeries(Process process, Pattern pattern) {
+        assertUnbiased(process, ROW_COUNT, SEED_COUNT, seed -> pattern.createMask(ROW_COUNT, seed));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WHITE_NOISE, 60", "ARIMA, 100", "DRIFT, 100", "SEASONAL, 240"})
+    void shortSeriesAreUnbiased(Process process, int rowCount) {
+        assertUnbiased(process, rowCount, 400, seed -> Pattern.TEN_PERCENT.createMask(rowCount, seed));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WHITE_NOISE", "PERSISTENT_AR", "ARIMA", "DRIFT", "TWICE_INTEGRATED", "SEASONAL"})
+    void noRowCarriesTheJumpOfALongHole(Process process) {
+        double[] values = process.generateValues(1_000_000, 1);
+        IntPredicate isMissing = row -> row % 330_000 >= 10_000;
+        FittedModel model = process.fitModel(values, isMissing, 0);
+
+        FittedModel complete = process.fitModel(values, _ -> false, 0);
+        assertThat(model.rowCount()).isEqualTo(40_000);
+        assertThat(model.getResidualVariance()).isCloseTo(1, within(0.02));
+        for (int i = 0; i < model.coefficients().length; i++) {
+            assertThat(model.coefficients()[i])
+                    .isCloseTo(complete.coefficients()[i], within(3 * model.standardErrors()[i]));
+        }
+        assertThat(model.lastValues()).isEqualTo(complete.lastValues());
+    }
+
+    @Test
+    void statisticsCountOnlyTheReadings() {
+        double[] values = Process.NEGATIVE_AR.generateValues(ROW_COUNT, 1);
+
+        FittedModel model = Process.NEGATIVE_AR.fitModel(values, row -> row / 100 % 5 == 2, 0);
+
+        double ar = model.coefficients()[0];
+        assertThat(model.rowCount()).isEqualTo(8000);
+        assertThat(model.standardErrors()[0]).isCloseTo(Math.sqrt((1 - ar * ar) / 8000), within(1e-5));
+        assertThat(model.getLogLikelihood() / 8000).isCloseTo(-0.5 * (1 + Math.log(2 * Math.PI)), within(0.02));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 500", "7.5, 0, 500", "3, 0.25, 500", "1e300, 1e295, 500", "10, 10, 9"})
+    void straightLinesStayStraight(double level, double slope, int rowCount) {
+        double[] values = createSeries(0, rowCount, row -> level + slope * row, row -> row % 7 == 3, List.of())
+                .values();
+
+        assertThat(values)
+                .containsExactly(
+                        IntStream.range(0, rowCount)
+                                .mapToDouble(row -> level + slope * row)
+                                .toArray(),
+                        within(1e-12 * level));
+    }
+
+    @Test
+    void aCorrectionChangesOnlyTheDrawsNearIt() {
+        double[] values = Process.ARIMA.generateValues(40_000, 1);
+        IntPredicate isMissing = row -> row % 50 == 7;
+
+        double[] before = createSeries(0, 40_000, row -> values[row], isMissing, List.of())
+                .values();
+        double[] after = createSeries(0, 40_000, row -> values[row] + (row == 18_000 ? 5 : 0), isMissing, List.of())
+                .values();
+
+        assertThat(IntStream.range(0, 40_000).filter(row -> before[row] != after[row]))
+                .hasSizeGreaterThan(50)
+                .allMatch(row -> row / 4096 == 18_000 / 4096);
+    }
+
+    private static void assertUnbiased(Process process, int rowCount, int seedCount, IntFunction<IntPredicate> masks) {
+        double[] errorSums = new double[process.getOrder().getCoefficientCount() + 1];
+        double varianceRatioSum = 0;
+        for (int seed = 1; seed <= seedCount; seed++) {
+            double[] values = process.generateValues(rowCount, seed);
+            FittedModel complete = process.fitModel(values, _ -> false, 0);
+            FittedModel model = process.fitModel(values, masks.apply(seed), (long) seed * rowCount);
+            for (int i = 0; i < model.coefficients().length && !complete.atBoundary(); i++) {
+                errorSums[i] += (model.coefficients()[i] - complete.coefficients()[i]) / complete.standardErrors()[i];
+            }
+            varianceRatioSum += model.getResidualVariance() / complete.getResidualVariance();
+        }
+        for (double errorSum : errorSums) {
+            assertThat(errorSum / seedCount).as("mean error in standard errors").isCloseTo(0, within(1.0));
+        }
+        assertThat(varianceRatioSum / seedCount).as("mean variance ratio").isCloseTo(1, within(0.02));
+    }
+
+    private static Readings.Series createSeries(
+            long firstKey, int rowCount, IntToDoubleFunction values, IntPredicate isMissing, List<Integer> periods) {
+        int[] rows = IntStream.range(0, rowCount).filter(isMissing.negate()).toArray();
+        return new Readings(
+                        Arrays.stream(rows).mapToLong(row -> firstKey + row).toArray(),
+                        Arrays.stream(rows).mapToDouble(values).toArray(),
+                        rows.length)
+                .toSeries(new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, periods), Long::toString);
+    }
+}

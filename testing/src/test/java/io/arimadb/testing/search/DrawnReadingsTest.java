@@ -1,0 +1,81 @@
+package io.arimadb.testing.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.RowOptions;
+import io.arimadb.testing.ProcessCluster;
+import java.lang.foreign.MemorySegment;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Chunks draw the values of the whole series. Any other draw changes the likelihood by far more than the tolerance. */
+class DrawnReadingsTest {
+    private static final int ROW_COUNT = 90_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {256, 20_000})
+    void fitsMatchTheSequentialFitAfterWritesToNeighboringChunks(int chunkRows) throws Exception {
+        Readings readings = generateReadings();
+        try (var cluster = ProcessCluster.start(1, 2, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            assertSequentialFits(session, readings, chunkRows);
+
+            // The first reading of a chunk, which the previous chunk's draws read, and one that moves every earlier
+            // row.
+            for (long key : new long[] {16_384, 70_000}) {
+                int index = Arrays.binarySearch(readings.keys(), key);
+                readings.values()[index] += 40;
+                session.execute("DELETE FROM %s WHERE ts = " + key);
+                session.execute("INSERT INTO %s VALUES (" + key + ", " + readings.values()[index] + ")");
+                assertSequentialFits(session, readings, chunkRows);
+            }
+        }
+    }
+
+    private static void assertSequentialFits(SearchSession session, Readings readings, int chunkRows)
+            throws SQLException {
+        for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,0,0)[12]", "include_mean => true")) {
+            Order order = Order.parse(fit.model());
+            Readings.Series series = readings.toSeries(
+                    new RowOptions(0, ROW_COUNT, OnDuplicate.ERROR, OnGap.DRAW, order.listSeasonalPeriods()),
+                    Long::toString);
+            FittedModel expected = series.plan()
+                    .adjustRowCount(Estimator.fitSequential(
+                            MemorySegment.ofArray(series.values()),
+                            SearchSession.countChunkRows(readings, series, chunkRows),
+                            order,
+                            FitOptions.DEFAULT.withIncludeMean(true)));
+
+            assertThat(fit.error()).isNull();
+            assertThat(fit.rowCount()).isEqualTo(readings.count());
+            assertThat(fit.estimates().getLast()).isCloseTo(expected.getLogLikelihood(), withinPercentage(1e-8));
+        }
+    }
+
+    /** Returns a drifting series with isolated gaps, a run across a chunk boundary, and breaks in and between chunks. */
+    private static Readings generateReadings() {
+        double[] values = SearchSession.generateReadings(ROW_COUNT).values();
+        Random random = new Random(5);
+        int[] rows = IntStream.range(0, ROW_COUNT)
+                .filter(row -> random.nextInt(30) > 0 || row % 16 == 0 || row < 9000)
+                .filter(row -> row / 500 != 65 && row / 3000 != 13 && (row < 60_000 || row >= 70_000))
+                .toArray();
+        return new Readings(
+                Arrays.stream(rows).asLongStream().toArray(),
+                Arrays.stream(rows).mapToDouble(row -> values[row] + 2.0 * row).toArray(),
+                rows.length);
+    }
+}
