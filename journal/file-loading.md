@@ -49,6 +49,49 @@ valid for queries. A date and an hour number are not combined unasked, because t
 Advice is tested by parsing the options out of each message and loading with them. That found a wrong guess: the hour `02X`
 looked like a number with a unit, and the message advised `--unit Hour=X`.
 
+## Replacing rows
+
+**Problem.** `--replace` deleted each file's whole time range. A file with one feeder deleted the other feeders of its table,
+and two corrections months apart deleted the 3,601 rows between them. DELETE takes only conditions on the time.
+
+| Option | Result |
+|---|---|
+| Refuse if more rows are deleted than loaded | Not built: feeder B still overwrites feeder A, and the two corrections cannot be loaded |
+| Delete each of the files' times | Not built: a transaction holds about 100,000 ranges, and 8,000 days of half hours are 384,000 times |
+| Treat all text columns as the series' key | Not built: a status that changes from estimated to actual would keep both rows |
+| Delete runs of consecutive times, match each stored row in them to a row of the files, and refuse if one has no match | Chosen. With `--series-columns`, the other series' rows are inserted again |
+
+The columns that may name a series are guessed, but a guess only ever causes a refusal. Numeric feeder ids are inferred as
+doubles, so an integer column also counts if it has no more values than a time has rows. An id with a fraction is missed, if
+the table holds no more rows at those times than the files.
+
+Reading the stored rows, for 8,000 random days (384,000 rows) in a table of 2,880,000 rows, on one worker of a loaded machine,
+one run each:
+
+| | Whole load |
+|---|---|
+| One query with every run in an OR | 69 s. OR is not pushed down, so every row meets every range |
+| One query for each run | Not run: a query takes about 40 ms, so about 280 s |
+| Join the closest runs until there is one query for every 100,000 stored rows, and filter in the client | 6.4 s. Chosen |
+
+A check followed by a DELETE is a race, since a DELETE also removes rows that others commit before it does. Comparing the
+table's version just before the COMMIT would only narrow that. The load now runs in [REPEATABLE READ](savepoints.md), whose
+commit fails on such a write. Of two simultaneous loads of different feeders, one committed and the other was told to retry.
+
+## Rows that only the whole file explains
+
+Each of these loaded with exit status 0. The checks run on every row, since a sample of 1,000 minutes may hold no midnight.
+
+| Case | Rule | Rejected |
+|---|---|---|
+| Only the rows at a clock change name a zone | A column's times all have an offset or all lack one, unless `--time-zone` is given | Inferring the region: CET fits dozens, whose histories differ |
+| 00:00 ends its date | A midnight that would continue its neighbors' steps if it were a day later is refused until `--midnight` decides | Any midnight after 23:00 of its date: the next series of a one-day file starts so too |
+| A total with a valid time | The last row repeats the earliest or latest time, and holds the sum of at least three readings | The sum alone: 1, 2, 4, 8, 15 is a valid series |
+| The autumn hour without a zone | A step of zero, or less than an hour backwards, in an ordered file gets a notice | The sample of 32 times, which rarely holds that hour |
+
+Their cost is not resolved by the noise of a loaded machine. Loading 2,880,000 rows, alternately, took 12.5, 13.2 and 9.7 s of
+client CPU without them, and 13.3, 12.5 and 13.6 s with them.
+
 ## Clock changes
 
 **Problem.** Both readings of the repeated autumn hour got the same instant. Their order tells them apart, but parts of a
@@ -66,7 +109,9 @@ Chicago's.
 
 fastexcel-reader streams a worksheet, and with its dependencies is 3.3 MB. Apache POI would also read `.xls`, and was not
 tried, as it is several times larger. DuckDB's Excel extension is downloaded on first use, which a closed network forbids.
-The reader leaves it to the caller to tell dates from numbers by the cell's format.
+The reader leaves it to the caller to tell dates from numbers by the cell's format. It rejects ISO date cells and has no
+hook for them, so such a workbook is read from a temporary copy in which they are text. It also hides whether an empty
+formula result is a stored empty string, so that is trusted only if the workbook does not ask to be recalculated.
 
 ## Speed
 

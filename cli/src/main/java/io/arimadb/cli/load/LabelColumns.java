@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** Finds the columns that may identify a series. A false positive causes a refusal, and never a deletion. */
 final class LabelColumns {
-    private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+    private static final Pattern INTEGER = Pattern.compile("-?\\d+([.,]0)?");
 
     private LabelColumns() {}
 

@@ -88,7 +88,7 @@ class LoadCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"A, B", "101, 102"})
+    @CsvSource({"A, B", "101, 102.0"})
     void replaceKeepsSeriesThatFileLacks(String first, String second) throws Exception {
         String table = "load_feeders_" + first;
         String options = "--table " + table + " --replace";
