@@ -1,0 +1,33 @@
+package io.arimadb.sql.query.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.sql.engine.QueryProcessMain;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class QueryProcessPoolTest {
+    /** Fails as DuckDB's driver does on a file system that is mounted noexec, which a test cannot mount. */
+    static final class NoExecMain {
+        private NoExecMain() {}
+
+        public static void main(String[] arguments) throws IOException {
+            if (Path.of(System.getProperty("java.io.tmpdir")).getParent().endsWith("noexec")) {
+                throw new UnsatisfiedLinkError("failed to map segment from shared object");
+            }
+            QueryProcessMain.main(arguments);
+        }
+    }
+
+    @Test
+    void libraryComesFromTheDataDirectoryIfTheTemporaryOneForbidsExecution(@TempDir Path directory) {
+        Path dataDirectory = directory.resolve("data");
+        try (var pool = new QueryProcessPool(NoExecMain.class, directory.resolve("noexec"), dataDirectory)) {
+            assertThat(pool.acquireProcess("ann", false).getProcess().hasSocket()).isTrue();
+            assertThat(pool.findFault()).isEmpty();
+            assertThat(dataDirectory).isEmptyDirectory();
+        }
+    }
+}
