@@ -53,7 +53,7 @@ public final class MemoryBudget {
 
     /** Returns the most that {@code user} can hold now. */
     public long getShareBytes(String user) {
-        return (capacityBytes - reservedBytes.get() + getUserBytes(user)) / 3 * 2;
+        return Math.max(0, capacityBytes - reservedBytes.get() + getUserBytes(user)) / 3 * 2;
     }
 
     public int getWaitingCount() {
@@ -79,6 +79,29 @@ public final class MemoryBudget {
     public Reservation reserveBytes(String user, String purpose, long byteCount, Duration timeout) {
         Reservation reservation = openReservation(user, purpose);
         reservation.resize(byteCount, timeout);
+        return reservation;
+    }
+
+    /**
+     * As {@link #reserveBytes}, for a step that cannot be split and must run even on a small heap. It reserves at most
+     * {@link #getMaxStepBytes}.
+     */
+    public Reservation reserveStep(String user, String purpose, long byteCount, Duration timeout) {
+        return reserveBytes(user, purpose, Math.min(byteCount, getMaxStepBytes()), timeout);
+    }
+
+    /** Returns the size of a step that has room while half of the budget is held by others. */
+    public long getMaxStepBytes() {
+        return getMaxShareBytes() / 2;
+    }
+
+    /**
+     * Counts bytes that cannot wait, such as a message that has already arrived, even beyond the share. Other work then
+     * waits for their release.
+     */
+    public Reservation chargeBytes(String user, String purpose, long byteCount) {
+        Reservation reservation = openReservation(user, purpose);
+        reservation.tryResizeWithin(byteCount, () -> Long.MAX_VALUE);
         return reservation;
     }
 

@@ -50,6 +50,16 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void chargedBytesExceedTheShareAndDelayOtherWork() {
+        Reservation scan = budget.openReservation("bob", "a scan");
+        try (var _ = budget.chargeBytes("ann", "a message", 100 * MIB)) {
+            assertThat(budget.getReservedBytes()).isEqualTo(100 * MIB);
+            assertThat(scan.tryResizeInShare(1)).isFalse();
+        }
+        assertThat(scan.tryResizeInShare(60 * MIB)).isTrue();
+    }
+
+    @Test
     void waitEndsWithARelease() {
         Reservation first = budget.reserveBytes("ann", "a scan", 60 * MIB, Duration.ZERO);
         var second = CompletableFuture.supplyAsync(

@@ -71,7 +71,7 @@ public final class Worker implements AutoCloseable {
                 blocks::getLostBlockCount);
         List<BindableService> services = List.of(
                 membership.getWitness(),
-                new BlockService(blocks, membership::getDiskId, peers, executor),
+                new BlockService(blocks, membership::getDiskId, peers, executor, memoryBudget),
                 new ChunkService(
                         chunkStore,
                         blocks::open,

@@ -3,6 +3,7 @@ package io.arimadb.worker.block;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.CompactBlocksRequest;
@@ -17,6 +18,7 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -24,13 +26,26 @@ import java.util.stream.IntStream;
 /** Merges the visible rows of several blocks into a new block. The sources stay until the coordinator deletes them. */
 final class BlockCompactor {
     private static final String QUEUE_KEY = "block compaction";
+    /** The decoded rows with room to grow, their sorted copy, the permutation, and the encoded block. */
+    private static final long HEAP_BYTES_PER_DECODED_BYTE = 6;
+    /** The merged rows usually fit one block of the target size. */
+    private static final long MAX_HEAP_BYTES = HEAP_BYTES_PER_DECODED_BYTE * BlockEncoder.TARGET_BYTE_SIZE;
+
+    private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(1);
 
     private final BlockStore store;
     private final BlockReplicator replicator;
     private final BlockWriter writer;
     private final FairExecutor executor;
+    private final MemoryBudget budget;
 
-    BlockCompactor(BlockStore store, BlockReplicator replicator, BlockWriter writer, FairExecutor executor) {
+    BlockCompactor(
+            BlockStore store,
+            BlockReplicator replicator,
+            BlockWriter writer,
+            FairExecutor executor,
+            MemoryBudget budget) {
+        this.budget = budget;
         this.store = store;
         this.replicator = replicator;
         this.writer = writer;
@@ -38,8 +53,24 @@ final class BlockCompactor {
     }
 
     WrittenBlock compactBlocks(CompactBlocksRequest request) {
-        List<Block> sources =
-                request.getSourcesList().stream().map(this::openSource).toList();
+        try (var reservation = budget.reserveStep("(compaction)", "a compaction", MAX_HEAP_BYTES, QUEUE_TIMEOUT)) {
+            List<Block> sources =
+                    request.getSourcesList().stream().map(this::openSource).toList();
+            reservation.shrinkTo(sources.stream()
+                    .mapToLong(BlockCompactor::estimateHeapBytes)
+                    .sum());
+            return mergeBlocks(request, sources);
+        }
+    }
+
+    private static long estimateHeapBytes(Block source) {
+        long fixedBytes = (long) Long.BYTES
+                * source.getRowCount()
+                * source.getColumnTypes().size();
+        return HEAP_BYTES_PER_DECODED_BYTE * Math.max(fixedBytes, source.getByteCount());
+    }
+
+    private WrittenBlock mergeBlocks(CompactBlocksRequest request, List<Block> sources) {
         Block firstSource = sources.getFirst();
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         RowBatch.Builder rows = RowBatch.builder(firstSource.getColumnTypes());

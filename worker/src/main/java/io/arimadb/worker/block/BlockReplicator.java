@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
@@ -17,12 +18,17 @@ final class BlockReplicator {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
+    /** A block's size is unknown until it arrives. This covers a full numeric block, as a message and as an array. */
+    private static final long COPY_BYTES = 32 << 20;
+
     private final BlockStore store;
+    private final MemoryBudget budget;
     private final Supplier<String> diskId;
     private final WorkerDirectory workers;
     private long copyToken = new SecureRandom().nextLong();
 
-    BlockReplicator(BlockStore store, Supplier<String> diskId, WorkerDirectory workers) {
+    BlockReplicator(BlockStore store, Supplier<String> diskId, WorkerDirectory workers, MemoryBudget budget) {
+        this.budget = budget;
         this.diskId = diskId;
         this.store = store;
         this.workers = workers;
@@ -34,7 +40,9 @@ final class BlockReplicator {
             copyToken++;
         }
         if (!store.verify(id)) {
-            store.write(fetchBlock(id, sourceWorkerIds));
+            try (var _ = budget.reserveStep("(copies)", "copying a block", COPY_BYTES, FETCH_TIMEOUT)) {
+                store.write(fetchBlock(id, sourceWorkerIds));
+            }
         }
     }
 

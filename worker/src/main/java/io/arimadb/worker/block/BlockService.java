@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
@@ -37,28 +38,38 @@ import java.util.function.Supplier;
 /** The gRPC handlers of blocks.proto. */
 public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private static final String SCAN_QUEUE_KEY = "block scans";
-    private static final int GENERATOR_HEAP_DIVISOR = 3;
     private static final ExecutorService DISK_THREADS = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("block-io-", 0).daemon().factory());
 
     private final BlockStore store;
     private final FairExecutor executor;
+    private final MemoryBudget budget;
     private final BlockReplicator replicator;
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
 
-    public BlockService(BlockStore store, Supplier<String> diskId, WorkerDirectory workers, FairExecutor executor) {
+    public BlockService(
+            BlockStore store,
+            Supplier<String> diskId,
+            WorkerDirectory workers,
+            FairExecutor executor,
+            MemoryBudget budget) {
+        this.budget = budget;
         this.store = store;
         this.executor = executor;
         BlockWriter writer = new BlockWriter(workers);
-        replicator = new BlockReplicator(store, diskId, workers);
-        compactor = new BlockCompactor(store, replicator, writer, executor);
-        generator = new BlockGenerator(writer, executor, Runtime.getRuntime().maxMemory() / GENERATOR_HEAP_DIVISOR);
+        replicator = new BlockReplicator(store, diskId, workers, budget);
+        compactor = new BlockCompactor(store, replicator, writer, executor, budget);
+        generator = new BlockGenerator(writer, executor, budget);
     }
 
     @Override
     public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
-        acknowledgeAfter(observer, () -> store.write(request.getData().toByteArray()));
+        // The message has arrived, and its sender may be this worker, holding a reservation. So this must not wait.
+        try (var _ = budget.chargeBytes(
+                "(transfers)", "receiving a block", 2L * request.getData().size())) {
+            acknowledgeAfter(observer, () -> store.write(request.getData().toByteArray()));
+        }
     }
 
     @Override

@@ -54,12 +54,7 @@ record RangeExchange(BlockSliceReader sliceReader, RowFetcher fetcher, FairExecu
     MemoryBudget.Reservation reserveMemory(FetchRowsRequest template, long byteCount) {
         long totalBytes =
                 byteCount + BYTES_PER_TOMBSTONE * template.getTombstones().getVersionsCount();
-        // A batch cannot be split further, and must run even on a small heap.
-        return budget.reserveBytes(
-                template.getQueueKey(),
-                "a redistribution",
-                Math.min(totalBytes, budget.getMaxShareBytes() / 2),
-                QUEUE_TIMEOUT);
+        return budget.reserveStep(template.getQueueKey(), "a redistribution", totalBytes, QUEUE_TIMEOUT);
     }
 
     /**

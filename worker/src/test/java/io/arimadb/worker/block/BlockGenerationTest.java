@@ -4,6 +4,7 @@ import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.block.BlockMessages;
@@ -59,7 +60,7 @@ class BlockGenerationTest {
         List<WrittenBlock> written = new ArrayList<>();
         servers.createStub(0).generateBlocks(createRequest(series, 1, 2)).forEachRemaining(written::add);
         // A heap budget of 0 forces one pass for each block. Block 2 is a retry, which must give the same bytes.
-        new BlockGenerator(servers.createWriter(), servers.getExecutor(), 0)
+        new BlockGenerator(servers.createWriter(), servers.getExecutor(), new MemoryBudget(0))
                 .generateBlocks(createRequest(series, 0, 2), written::add);
 
         KeyValueBuffer pairs = new KeyValueBuffer();

@@ -1,6 +1,7 @@
 package io.arimadb.worker.block;
 
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -24,6 +25,7 @@ final class BlockServers implements AutoCloseable {
     private final RpcChannels channels = new RpcChannels(null);
     private final WorkerDirectory workers = new WorkerDirectory(channels);
     private final FairExecutor executor = new FairExecutor("block-test", 3);
+    private final MemoryBudget budget = new MemoryBudget(1 << 30);
     private final List<RpcServer> servers = new ArrayList<>();
     private final List<BlockStore> stores = new ArrayList<>();
 
@@ -38,7 +40,7 @@ final class BlockServers implements AutoCloseable {
     BlockStore startWorker(Path segmentDirectory, long diskBudgetBytes) {
         BlockStore store = new BlockStore(List.of(segmentDirectory), diskBudgetBytes);
         stores.add(store);
-        startServer(new BlockService(store, segmentDirectory::toString, workers, executor));
+        startServer(new BlockService(store, segmentDirectory::toString, workers, executor, budget));
         return store;
     }
 

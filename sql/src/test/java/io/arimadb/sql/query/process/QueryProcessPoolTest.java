@@ -25,7 +25,8 @@ class QueryProcessPoolTest {
     void libraryComesFromTheDataDirectoryIfTheTemporaryOneForbidsExecution(@TempDir Path directory) {
         Path dataDirectory = directory.resolve("data");
         try (var pool = new QueryProcessPool(NoExecMain.class, directory.resolve("noexec"), dataDirectory)) {
-            assertThat(pool.acquireProcess("ann", false).getProcess().hasSocket()).isTrue();
+            assertThat(pool.acquireProcess("ann", false).getProcess().hasSocket())
+                    .isTrue();
             assertThat(pool.findFault()).isEmpty();
             assertThat(dataDirectory).isEmptyDirectory();
         }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.block.BlockMessages;
@@ -12,32 +13,34 @@ import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.block.EncodedBlock;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
  * Creates blocks of a synthetic series and writes them to their replicas. The blocks of a shuffled series all stay in
- * memory until its last row, so blocks are created in groups that fit a heap budget, with one pass for each group.
+ * memory until its last row, so blocks are created in groups that fit the memory budget, with one pass for each group.
  */
 public final class BlockGenerator {
     private static final int MAX_BLOCK_BYTE_COUNT = 11 << 20;
     private static final int MAX_CONCURRENT_WRITE_COUNT = 3;
+    /** A group waits only for work that is running, and its caller can cancel it, so this is a safeguard. */
+    private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
 
     private final BlockWriter writer;
     private final FairExecutor executor;
     private final int maxGroupSize;
-    private final Semaphore blockPermits;
+    private final MemoryBudget budget;
 
-    public BlockGenerator(BlockWriter writer, FairExecutor executor, long heapBudgetBytes) {
+    public BlockGenerator(BlockWriter writer, FairExecutor executor, MemoryBudget budget) {
         this.writer = writer;
         this.executor = executor;
-        maxGroupSize = Math.clamp(heapBudgetBytes / MAX_BLOCK_BYTE_COUNT - 1, 1, Integer.MAX_VALUE - 1);
-        // The extra permit lets a short series proceed during a long one.
-        blockPermits = new Semaphore(maxGroupSize + 1);
+        this.budget = budget;
+        // Two groups leave room for one more block, so that a short series proceeds during long ones.
+        maxGroupSize = Math.clamp(budget.getMaxStepBytes() / MAX_BLOCK_BYTE_COUNT - 1, 1, Integer.MAX_VALUE);
     }
 
     /** Calls {@code listener} on the calling thread for each block, once it is durable. */
@@ -47,8 +50,8 @@ public final class BlockGenerator {
         int groupSize = spec.shuffle() ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT);
         for (List<Integer> group : Lists.partition(
                 ImmutableList.sortedCopyOf(request.getTargetsMap().keySet()), groupSize)) {
-            Blocking.acquire(blockPermits, group.size());
-            try {
+            try (var _ = budget.reserveStep(
+                    "(generation)", "generating blocks", (long) group.size() * MAX_BLOCK_BYTE_COUNT, QUEUE_TIMEOUT)) {
                 SortedMap<Integer, GeneratedBlock> blocks = new TreeMap<>();
                 for (int blockIndex : group) {
                     blocks.put(
@@ -58,8 +61,6 @@ public final class BlockGenerator {
                 }
                 partitioner.fillBlocks(blocks);
                 writeBlocks(blocks, request, listener);
-            } finally {
-                blockPermits.release(group.size());
             }
         }
     }
