@@ -55,9 +55,11 @@ final class Traffic {
         }
         for (int i = 0; i < searchCount; i++) {
             double seconds = scenario == Scenario.COLD_SERIES ? 0 : random.nextDouble() * windowSeconds;
-            TrackedSeries searched = scenario == Scenario.BURST && i < largestShare * searchCount
-                    ? series.getFirst()
-                    : drawSeries(searchedSeries, random);
+            TrackedSeries searched = switch (scenario) {
+                case BURST -> i < largestShare * searchCount ? series.getFirst() : drawSeries(searchedSeries, random);
+                case COLD_SORT, COLD_SERIES -> drawSeries(searchedSeries, random);
+                case SETTLEMENT -> searchedSeries.get(i % searchedSeries.size());
+            };
             run.scheduleSearch(seconds, analysts.get(i % analysts.size()), searched, RandomOrders.drawList(random));
         }
         for (int i = 0; scenario != Scenario.SETTLEMENT && i < writesPerSecond * windowSeconds; i++) {
