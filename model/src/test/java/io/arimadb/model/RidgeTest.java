@@ -25,6 +25,15 @@ class RidgeTest {
         }
     }
 
+    /** Most derivative signals are exactly zero at every chunk boundary. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 333, 500})
+    void boundaryStatesOfZeroConverge(int stepIndex) {
+        FittedModel model = fitChunked(createStep(stepIndex, 745), "(2,1,1)(1,0,1)[48]", FitOptions.DEFAULT, 47);
+
+        assertThat(model.sumOfSquares()).isCloseTo(1, within(1e-6));
+    }
+
     @Test
     void unneededCoefficientsAreZero() {
         assertThat(fitSequential(createStep(169, 192), "(1,1,1)").coefficients())

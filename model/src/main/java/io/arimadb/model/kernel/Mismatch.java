@@ -13,6 +13,9 @@ public record Mismatch(double relative, double toleranceRatio) {
     private static final double MAX_AMPLIFIED_TOLERANCE = 1e-5;
     private static final double ROUNDING_ERROR = Math.ulp(1.0);
 
+    /** Far below any series' values, and far above the input that stands for zero in a {@link Sweep}. */
+    private static final double MIN_MAGNITUDE = 1e-170;
+
     /** The decay length is about this many time constants, and no time constant exceeds the length of the series. */
     private static final double TIME_CONSTANTS_PER_DECAY = 32;
 
@@ -30,7 +33,7 @@ public record Mismatch(double relative, double toleranceRatio) {
         double relative = 0;
         double toleranceRatio = 0;
         for (int i = 0; i < differences.length; i++) {
-            double difference = differences[i] == 0 ? 0 : differences[i] / Math.max(differences[i], magnitudes[i]);
+            double difference = differences[i] / Math.max(Math.max(differences[i], magnitudes[i]), MIN_MAGNITUDE);
             boolean isResidual = graph.stateBlocks().get(i).signal() <= graph.residualSignal();
             relative = Math.max(relative, difference);
             toleranceRatio =
