@@ -58,6 +58,33 @@ Residuals use the same filter. Masking the residuals of an interpolated series w
 seasonal MA term carries the error of a long interpolation into the following weeks. Each chunk warms up its own filter,
 which would be quadratic with tiny chunks; that, and reproducibility, is why residuals use the default layout.
 
+### The filter's cost
+
+With 1% of 2e6 half hours missing, a weekly model's Ljung-Box test took 42 s in one process. Its MA coefficient of -0.93 makes
+a missing reading's column shrink for years, so the factor was always at its limit of 88 columns. The options below were
+compared with the exact filter on 60,000 simulated rows, in CPU time on a loaded machine. A cell gives the microseconds a row
+and the root mean square change of the residuals, in standard deviations.
+
+| Filter | 1% missing | 5% missing | 2% in runs of 40 |
+|---|---|---|---|
+| Exact | 42, 0 | 60, 0 | 48, 0 |
+| At most 88 columns, as before | 13, 0.0001 | 14, 0.004 | 9.3, 0.001 |
+| At most 32 columns | 4.3, 0.0008 | 4.3, 0.007 | 4.4, 0.009 |
+| Skip columns whose weight in a row is below 0.01 | 6.4, 0.002 | 4.2, 0.006 | |
+| Drop columns whose squared norm is below 0.003 | 4.7, 0.0006 | 12, 0.004 | 6.3, 0.002 |
+| Below 0.03 (chosen) | 1.5, 0.003 | 3.0, 0.009 | 1.2, 0.004 |
+| Below 0.1 | 0.7, 0.003 | 2.2, 0.009 | 0.9, 0.004 |
+
+I expected skipping small weights to be the cure, but it saved only half and moved a day-ahead forecast by up to 0.05. A lower
+limit harms long gaps, whose columns are all large. At 0.1, the forecast after runs moved by 0.07 instead of 0.02.
+The threshold applies only where the work limit was an approximation already, so shorter series still equal R's. The test then
+took 4.3 s, and its statistic moved by 0.02%; on a true model it was 702 at lag 700. A forecast fell from 8.2 s to 0.8 s.
+Tracking the missing values instead of the state would cost `k^2` instead of `r k` a row for `k` columns, and was not tried.
+
+The filter also ran on virtual threads, which are not preempted. On a four-core cluster of a loaded machine, in one run each, six
+short searches beside 24 forecasts took up to 15 s before, and up to 0.3 s with platform threads and two slots for each user. They
+take 0.2 s alone. `FairExecutor` was not used, since it neither interrupts nor preempts a task.
+
 ## Partial autocorrelations
 
 R's pairwise ACF need not be positive definite. On vic_elec with every 20th reading missing, the PACF is 1.57 at lag 7 and

@@ -52,6 +52,10 @@ final class Analysis {
         order = Order.parse(selection.orders());
     }
 
+    String getOwnerName() {
+        return selection.owner().name();
+    }
+
     AnalysisResponse computeResponse(Catalog catalog, Function<BlockReservation, BlockTarget> blockReserver) {
         // An open transaction keeps the table's blocks through a concurrent compaction or DROP.
         long transactionId = LoggedTransactions.begin(
@@ -90,14 +94,22 @@ final class Analysis {
             long fittedRowCount,
             Function<BlockReservation, BlockTarget> blockReserver) {
         AnalysisResponse response = switch (request.getKindCase()) {
-            case FORECAST -> computeForecast(table, series);
-            case BACKTEST -> AnalysisResults.toResponse(runBacktest(series, fittedRowCount));
+            case FORECAST -> callWithFilterMemory(series, () -> computeForecast(table, series));
+            case BACKTEST ->
+                AnalysisResults.toResponse(callWithFilterMemory(series, () -> runBacktest(series, fittedRowCount)));
             case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
             case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
             case KIND_NOT_SET ->
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
         };
         return response.toBuilder().setWarning(series.getPlan().warning()).build();
+    }
+
+    private <T> T callWithFilterMemory(TableSeries series, Supplier<T> action) {
+        return series.hasGaps()
+                ? series.callWithMemory(
+                        "a Kalman filter", Forecaster.estimateFilterBytes(getFit().model(), series), action)
+                : action.get();
     }
 
     private AnalysisResponse computeForecast(TableSnapshot table, TableSeries series) {
@@ -169,8 +181,7 @@ final class Analysis {
     private TableSeries openSeries(TableSnapshot table, long lastKey) {
         SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
-        return seriesSource.open(
-                new SeriesRequest(table, key, modelGrid, selection.owner().name(), waitTimeout, _ -> {}));
+        return seriesSource.open(new SeriesRequest(table, key, modelGrid, getOwnerName(), waitTimeout, _ -> {}));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

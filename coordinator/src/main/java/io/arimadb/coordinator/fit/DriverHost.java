@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link FitDriver} while this coordinator is the leader, and serves the calls of {@link DriverClient}. */
@@ -29,6 +30,8 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
     private final LongFunction<SeriesSource> seriesSourceFactory;
     private final Duration waitTimeout;
     private final CrashHistory crashHistory;
+    private final ComputeSlots computeSlots =
+            new ComputeSlots(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
     private volatile @Nullable Leadership leadership;
 
     private record Leadership(FitDriver driver, SeriesSource seriesSource, ExecutorService analysisThreads) {}
@@ -52,7 +55,9 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
         Leadership started = new Leadership(
                 new FitDriver(catalog, epoch, seriesSource, waitTimeout, crashHistory),
                 seriesSource,
-                Executors.newVirtualThreadPerTaskExecutor());
+                // The filter computes for long stretches, which on virtual threads would delay all I/O.
+                Executors.newThreadPerTaskExecutor(
+                        Thread.ofPlatform().daemon().name("analysis").factory()));
         leadership = started;
         return () -> {
             leadership = null;
@@ -79,7 +84,11 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
 
     private AnalysisResponse runAnalysis(Leadership current, AnalysisRequest request) {
         Analysis analysis = new Analysis(request, current.seriesSource(), waitTimeout);
-        var response = new FutureTask<>(() -> analysis.computeResponse(catalog, client::reserveRemoteBlock));
+        Supplier<AnalysisResponse> computation = () -> analysis.computeResponse(catalog, client::reserveRemoteBlock);
+        // The other analyses compute on the workers.
+        var response = new FutureTask<>(() -> request.hasForecast() || request.hasBacktest()
+                ? computeSlots.callWithSlot(analysis.getOwnerName(), computation)
+                : computation.get());
         try {
             current.analysisThreads().execute(response);
             return Blocking.await(response);

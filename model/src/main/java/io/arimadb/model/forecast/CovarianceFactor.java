@@ -15,6 +15,12 @@ final class CovarianceFactor {
     /** Variances are in residual variances, so this changes a forecast by about 1e-9 standard errors. */
     private static final double NEGLIGIBLE_VARIANCE = 1e-18;
 
+    /** Dropping columns of this size changes residuals by 0.003 standard deviations. See journal/time-grid.md. */
+    private static final double SMALL_VARIANCE = 0.03;
+
+    /** This many columns cost little, so they are kept even if they are small. */
+    private static final int ALWAYS_KEPT_COUNT = 4;
+
     private static final int MIN_COMPACTION_INTERVAL = 64;
 
     private final List<double[]> columns = new ArrayList<>();
@@ -55,8 +61,10 @@ final class CovarianceFactor {
     /**
      * Called once per step. Bounds the number of columns exactly where it can, and beyond {@code maxRank} by dropping the
      * smallest, whose direction then counts as known.
+     *
+     * @param dropsSmallColumns whether to drop those too whose readings are nearly determined
      */
-    void compactColumns(int maxRank) {
+    void compactColumns(int maxRank, boolean dropsSmallColumns) {
         if (columns.size() > rowCount + Math.max(8, rowCount / 8)) {
             triangularize();
         } else if (columns.size() <= maxRank && ++updateCount % Math.max(MIN_COMPACTION_INTERVAL, rowCount) != 0) {
@@ -69,7 +77,11 @@ final class CovarianceFactor {
                 .limit(maxRank)
                 .toList();
         columns.clear();
-        largest.forEach(entry -> columns.add(entry.getValue()));
+        for (Map.Entry<Double, double[]> entry : largest) {
+            if (!dropsSmallColumns || columns.size() < ALWAYS_KEPT_COUNT || entry.getKey() >= SMALL_VARIANCE) {
+                columns.add(entry.getValue());
+            }
+        }
     }
 
     /** Householder reflections leave each row with elements in at most one more column than the rows before it. */

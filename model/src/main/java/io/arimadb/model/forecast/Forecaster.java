@@ -81,6 +81,11 @@ public final class Forecaster {
                 origin.residuals().estimateVariance(MAX_STEP_COUNT));
     }
 
+    /** Returns a bound on the heap that filtering up to a forecast origin takes on a series with gaps. */
+    public static long estimateFilterBytes(FittedModel model, TimedSeries series) {
+        return KalmanFilter.estimateBytes(ModelEquation.of(model)) + RecentReadings.estimateBytes(series, model);
+    }
+
     /** Returns the model's longest period. */
     public static int getPeriod(FittedModel model) {
         return model.order().factors().getLast().period();

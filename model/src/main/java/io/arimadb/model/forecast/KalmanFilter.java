@@ -24,6 +24,7 @@ final class KalmanFilter {
 
     private int head;
     private int maxRank;
+    private boolean workLimited;
 
     private KalmanFilter(ModelEquation equation) {
         this.equation = equation;
@@ -61,15 +62,22 @@ final class KalmanFilter {
             if (unknownResiduals) {
                 filter.addColumn(0, 1);
             }
-            filter.covariance.compactColumns(filter.maxRank);
+            filter.covariance.compactColumns(filter.maxRank, false);
         }
         return filter;
     }
 
-    /** Limits the covariance's rank, so that {@code rowCount} more rows take about {@code operationCount} operations. */
+    /** Returns a bound on the heap that the covariance of a filter of {@code equation} takes. */
+    static long estimateBytes(ModelEquation equation) {
+        long length = equation.getStateLength();
+        return Double.BYTES * Math.min(2 * length * length + 16 * length, MAX_FACTOR_ELEMENT_COUNT + 2 * length);
+    }
+
+    /** Limits the covariance's rank, so that {@code rowCount} more rows take at most about {@code operationCount} operations. */
     void limitWork(long operationCount, long rowCount) {
-        maxRank =
-                Math.clamp(operationCount / rowCount / state.length, MIN_RANK, MAX_FACTOR_ELEMENT_COUNT / state.length);
+        long affordableRank = Math.max(MIN_RANK, operationCount / rowCount / state.length);
+        maxRank = (int) Math.min(affordableRank, MAX_FACTOR_ELEMENT_COUNT / state.length);
+        workLimited = affordableRank < state.length;
     }
 
     /** Moves past one row. Returns its prediction error scaled to the residual variance, or NaN if it is missing. */
@@ -99,7 +107,7 @@ final class KalmanFilter {
             double[] gain = covariance.subtractProjection(errors, 1 / (variance + Math.sqrt(variance)));
             CovarianceFactor.addScaled(state, (value - prediction) / variance, gain);
         }
-        covariance.compactColumns(maxRank);
+        covariance.compactColumns(maxRank, workLimited);
         return (value - prediction) / Math.sqrt(variance);
     }
 

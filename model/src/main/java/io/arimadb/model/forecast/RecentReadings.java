@@ -40,8 +40,17 @@ record RecentReadings(double[] values, boolean startsSeries) {
 
     /** Reads as many readings as the forecasts of {@code model} and their intervals depend on. */
     static RecentReadings readForModel(TimedSeries series, long endRowIndex, FittedModel model) {
-        int readingCount = ModelEquation.of(model).computeWarmUpLength() + ResidualWindow.getCapacity(model);
-        return read(series, endRowIndex, readingCount, Forecaster.getPeriod(model));
+        return read(series, endRowIndex, countReadings(model), Forecaster.getPeriod(model));
+    }
+
+    /** Covers the keys and values of the rows of {@link #readForModel}, and as much again for the readings. */
+    static long estimateBytes(TimedSeries series, FittedModel model) {
+        long missingCount = Math.min(MAX_LENGTH, series.getPlan().statistics().missingCount());
+        return 4L * Double.BYTES * Math.min(MAX_LENGTH, countReadings(model) + missingCount);
+    }
+
+    private static int countReadings(FittedModel model) {
+        return ModelEquation.of(model).computeWarmUpLength() + ResidualWindow.getCapacity(model);
     }
 
     boolean hasGaps() {

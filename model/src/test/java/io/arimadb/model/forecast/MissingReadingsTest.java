@@ -112,6 +112,27 @@ class MissingReadingsTest {
     }
 
     @Test
+    void aWorkLimitBarelyChangesTheResiduals() {
+        ModelEquation equation = ModelEquation.of(createModel("(1,0,0)(0,1,1)[48]", 0.6, -0.93));
+        double[] complete = TestSeries.applyFactor(TestSeries.simulateAr1(20_000, 1), 48, 1, -0.93);
+        Random random = new Random(2);
+        double[] values = Arrays.stream(complete)
+                .map(value -> random.nextInt(50) == 0 ? MISSING : value)
+                .toArray();
+        KalmanFilter exact = KalmanFilter.condition(equation, values, false);
+        KalmanFilter limited = KalmanFilter.condition(equation, values, false);
+        limited.limitWork(1, 1);
+
+        double meanSquaredDifference = Arrays.stream(values, 49, values.length)
+                .map(value -> Math.pow(limited.consumeValue(value) - exact.consumeValue(value), 2))
+                .filter(Double::isFinite)
+                .average()
+                .orElseThrow();
+
+        assertThat(Math.sqrt(meanSquaredDifference)).isStrictlyBetween(0.0, 0.01);
+    }
+
+    @Test
     void partialAutocorrelationsEndWhereThePairsContradictEachOther() {
         double[] values = new double[2000];
         Random random = new Random(1);
