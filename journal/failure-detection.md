@@ -25,3 +25,7 @@ A blocked apply thread was suspected too, wrongly: a heartbeat reads the catalog
 The stream has a platform thread of its own. The clock ticks there every 100 ms, by at most 500 ms. For 6 s after a pause of 5 s
 or more, a closed stream counts only as silence. The cost is that a worker killed during such a pause is noticed up to 6 s later.
 `BusyCoordinatorTest` covers each case.
+
+On a loaded machine, we suspended the coordinator of three workers with SIGSTOP and read `arimadb_segments` 60 times as it resumed,
+once for each pause. After 25 s, 0.2.0 showed two workers as down in one read, and this design none in any. After 8 s, neither
+did. The reference cluster's run has not been repeated.

@@ -93,6 +93,22 @@ class FitCommandTest {
     }
 
     @Test
+    void forecastIgnoresTheModelOfAFormerTableOfThatName() throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            String generate = "SELECT * FROM arima_generate('replaced_source', 500, seed => 1)";
+            statement.execute(generate);
+            runCommand("fit --table replaced_source --value-column value --orders (1,0,0)").checkSuccess();
+            statement.execute("DROP TABLE replaced_source");
+            runCommand("forecast --table replaced_source").checkSuccess();
+
+            statement.execute(generate);
+            assertThat(runCommand("forecast --table replaced_source").stderr()).contains("has no complete fit");
+            statement.execute("DROP TABLE replaced_source");
+        }
+    }
+
+    @Test
     void forecastContinuesSeriesAndDrawsChart() throws IOException {
         runCommand(FIT + "--orders (1,0,0) --on-duplicate max --time-to 2024-03-01")
                 .checkSuccess();
