@@ -84,7 +84,8 @@ class SearchFunctionsTest extends SqlTestBase {
                 "SELECT * FROM arima_fit('dropped_source', 'value', '(1,0,0)', time_from => 100, request_id => 'dropped')";
         List<String> fits = queryRows(sql);
         execute("DROP TABLE dropped_source");
-        assertThat(queryRows(sql)).hasSize(1).isEqualTo(fits);
+        // Only the last column, source_table_dropped, changes.
+        assertThat(queryRows(sql)).containsExactly(fits.getFirst().replaceFirst("\\|f$", "|t"));
     }
 
     @Test

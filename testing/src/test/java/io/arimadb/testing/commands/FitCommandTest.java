@@ -98,7 +98,8 @@ class FitCommandTest {
                 Statement statement = connection.createStatement()) {
             String generate = "SELECT * FROM arima_generate('replaced_source', 500, seed => 1)";
             statement.execute(generate);
-            runCommand("fit --table replaced_source --value-column value --orders (1,0,0)").checkSuccess();
+            runCommand("fit --table replaced_source --value-column value --orders (1,0,0)")
+                    .checkSuccess();
             statement.execute("DROP TABLE replaced_source");
             runCommand("forecast --table replaced_source").checkSuccess();
 
