@@ -72,22 +72,19 @@ final class ResidualWindow {
         boolean isSignificant = false;
         // Element i is the error of the forecast of reading i at the current step.
         double[] errors = new double[window.length];
+        double[] lagged = new double[window.length];
         double modelVariance = 0;
         for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
             int firstStep = RecentVariance.getLastStep(bin - 1) + 1;
             int lastStep = RecentVariance.getLastStep(bin);
-            double[] squares = new double[window.length - lastStep + 1];
+            double[] sums = new double[window.length];
             for (int step = firstStep; step <= lastStep; step++) {
                 double response = impulseResponse[step - 1];
-                for (int i = step - 1; i < errors.length; i++) {
-                    errors[i] += response * window[i - step + 1];
-                }
                 modelVariance += response * response;
-                double weight = 1 / (modelVariance * (lastStep - firstStep + 1));
-                for (int i = 0; i < squares.length; i++) {
-                    squares[i] += weight * errors[i + lastStep - 1] * errors[i + lastStep - 1];
-                }
+                System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
+                addStep(errors, sums, lagged, step - 1, response, 1 / (modelVariance * (lastStep - firstStep + 1)));
             }
+            double[] squares = Arrays.copyOfRange(sums, lastStep - 1, sums.length);
             ratios.add(computeMean(squares, 0, squares.length));
             isSignificant |= lastStep <= MAX_TESTED_STEP && differsSignificantly(squares, lastStep, 1);
             if (lastStep >= MAX_TESTED_STEP && (!isSignificant || firstStep >= stepCount)) {
@@ -95,6 +92,16 @@ final class ResidualWindow {
             }
         }
         return isSignificant ? new RecentVariance(ratios.build(), window.length) : RecentVariance.POOLED;
+    }
+
+    /** Extends each error by one step, and adds its weighted square. Equal indexes let the compiler vectorize the loop. */
+    private static void addStep(
+            double[] errors, double[] sums, double[] laggedResiduals, int startIndex, double response, double weight) {
+        for (int i = startIndex; i < errors.length; i++) {
+            double error = errors[i] + response * laggedResiduals[i];
+            errors[i] = error;
+            sums[i] += weight * error * error;
+        }
     }
 
     /** Returns the residuals of the chosen window, oldest first; none if there are too few for the shortest. */
