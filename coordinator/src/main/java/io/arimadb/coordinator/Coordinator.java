@@ -66,7 +66,12 @@ public final class Coordinator implements AutoCloseable {
                     catalog,
                     workerDirectory.getScheduler(),
                     id -> channels.getChannel(config.getRpcAddresses().get(id)),
-                    epoch -> new SeriesProvider(chunkCluster, getMaintenance().getPlans(), memoryBudget, epoch),
+                    epoch -> new SeriesProvider(
+                            chunkCluster,
+                            getMaintenance().getPlans(),
+                            getMaintenance().getSortedRanges(),
+                            memoryBudget,
+                            epoch),
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
             services.add(fits.getRpcService());

@@ -17,7 +17,7 @@ import org.pcollections.PSortedSet;
 import org.pcollections.TreePSet;
 
 /** Converts between catalog values and their stored messages. */
-final class CatalogMessages {
+public final class CatalogMessages {
     private CatalogMessages() {}
 
     static StoredSchema toMessage(TableSchema schema) {
@@ -56,7 +56,7 @@ final class CatalogMessages {
                 messages, message -> new Grant(message.getGrantee(), Privilege.valueOf(message.getPrivilege()))));
     }
 
-    static BlockEntry toBlockEntry(WrittenBlock message, CommitOrder commitOrder) {
+    public static BlockEntry toBlockEntry(WrittenBlock message, CommitOrder commitOrder) {
         return new BlockEntry(
                 BlockMessages.fromMessage(message.getId()),
                 message.getRowCount(),

@@ -95,6 +95,11 @@ public record TableSnapshot(
         return olderVersion > version ? KeyRangeSet.ALL : changeLog.getRangesChangedSince(olderVersion);
     }
 
+    /** Returns ranges that cover every row that differs from {@code other}, a snapshot of the same table. */
+    public KeyRangeSet getRangesThatDiffer(TableSnapshot other) {
+        return other.version <= version ? getRangesChangedSince(other.version) : other.getRangesChangedSince(version);
+    }
+
     public TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, Tombstones newTombstones) {
         return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants);
     }

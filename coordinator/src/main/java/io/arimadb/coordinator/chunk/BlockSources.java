@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
-import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockRun;
@@ -35,15 +34,15 @@ public final class BlockSources {
      *
      * @param preferences its preferred workers are tried first
      */
-    public BlockSources(ChunkCluster cluster, TableSnapshot snapshot, KeyRangeSet keys, WorkerSet preferences) {
+    public BlockSources(ChunkCluster cluster, BlockLayout layout, KeyRangeSet keys, WorkerSet preferences) {
         this.preferences = preferences;
-        this.snapshot = snapshot;
+        this.snapshot = layout.table();
         this.keys = keys;
         this.workers = cluster.getWorkers();
-        CatalogState state = cluster.catalog().getLocalState();
+
         for (BlockEntry block : snapshot.getBlocks()) {
             if (snapshot.canHaveRows(block, keys)) {
-                addBlock(block, state.getReplicas(block.id()));
+                addBlock(block, layout.replicaFinder().apply(block.id()));
             }
         }
     }

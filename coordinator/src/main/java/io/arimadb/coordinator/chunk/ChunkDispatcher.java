@@ -22,19 +22,25 @@ public final class ChunkDispatcher implements AutoCloseable {
     private final ChunkPlacement placement;
     private final int treeMergeWorkerCount;
 
-    public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry) {
-        this(cluster, registry, Relays.TREE_MERGE_WORKER_COUNT);
+    public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges) {
+        this(cluster, registry, sortedRanges, Relays.TREE_MERGE_WORKER_COUNT);
     }
 
     /** Sends a job through a tree of workers if its fan-out is at least {@code treeMergeWorkerCount}. */
-    public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry, int treeMergeWorkerCount) {
+    public ChunkDispatcher(
+            ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges, int treeMergeWorkerCount) {
         this.cluster = cluster;
-        this.placement = new ChunkPlacement(cluster, registry);
+        this.placement = new ChunkPlacement(cluster, registry, sortedRanges);
         this.treeMergeWorkerCount = treeMergeWorkerCount;
     }
 
     public Scheduler getScheduler() {
         return cluster.getScheduler();
+    }
+
+    /** Has the table clustered, and waits until its ranges are sorted, if building {@code chunks} would move most of it. */
+    public void prepareChunks(SeriesContext context, List<Chunk> chunks) {
+        placement.prepareChunks(context, chunks);
     }
 
     /** Returns, once the job is done on every chunk, the number of times that a chunk was retried or hedged. */

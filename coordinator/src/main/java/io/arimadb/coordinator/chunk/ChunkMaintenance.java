@@ -15,7 +15,6 @@ import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -40,9 +39,7 @@ public final class ChunkMaintenance implements AutoCloseable {
         this.cluster = cluster;
         this.registry = registry;
         this.copier = new ChunkCopier(cluster, registry);
-        this.firstInventory = Futures.inCompletionOrder(
-                        List.<ListenableFuture<?>>of(adoptChunks(cluster.getWorkers()), startTimer(INVENTORY_TIMEOUT)))
-                .getFirst();
+        this.firstInventory = cluster.getScheduler().startTimeout(adoptChunks(cluster.getWorkers()), INVENTORY_TIMEOUT);
         scheduleRound();
     }
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
+    private final SortedRanges sortedRanges;
     private int nextTargetIndex;
 
     /**
@@ -42,9 +43,27 @@ final class ChunkPlacement {
      */
     record Assignment(int workerId, List<Integer> indexes, Set<ListenableFuture<?>> builds) {}
 
-    ChunkPlacement(ChunkCluster cluster, ChunkRegistry registry) {
+    ChunkPlacement(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges) {
         this.cluster = cluster;
         this.registry = registry;
+        this.sortedRanges = sortedRanges;
+    }
+
+    void prepareChunks(SeriesContext context, List<Chunk> chunks) {
+        List<Chunk> absent = listAbsentChunks(chunks, cluster.getWorkers());
+        if (absent.size() > 1) {
+            Set<Chunk> clustered = sortedRanges
+                    .getLayout(context.getSnapshot(), cluster)
+                    .findReplicas(absent)
+                    .keySet();
+            long unsortedRowCount = absent.stream()
+                    .filter(chunk -> !clustered.contains(chunk))
+                    .mapToLong(chunk -> chunk.storedRowCount)
+                    .sum();
+            if (2 * unsortedRowCount >= context.getSnapshot().sumStoredRows()) {
+                sortedRanges.sortRanges(context, cluster.getScheduler());
+            }
+        }
     }
 
     /** Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}. */
@@ -56,13 +75,12 @@ final class ChunkPlacement {
         List<Chunk> selected = Lists.transform(indexes, chunks::get);
         Set<Chunk> preparedChunks = Set.of();
         BlockSources sources = null;
+        Map<Chunk, List<Integer>> replicas = Map.of();
         while (true) {
             synchronized (registry) {
-                List<Chunk> absent = selected.stream()
-                        .filter(chunk -> listCandidates(chunk, workers).isEmpty())
-                        .toList();
+                List<Chunk> absent = listAbsentChunks(selected, workers);
                 if (preparedChunks.containsAll(absent)) {
-                    int[] workerIds = chooseWorkers(selected, workers);
+                    int[] workerIds = chooseWorkers(selected, workers, replicas);
                     if (sources != null) {
                         startBuilds(context, sources, selected, workerIds, workers);
                     }
@@ -74,7 +92,17 @@ final class ChunkPlacement {
                         .build();
             }
             // This visits the whole manifest, so it must not hold the lock that every pass needs.
-            sources = new BlockSources(cluster, context.getSnapshot(), getKeys(List.copyOf(preparedChunks)), workers);
+            BlockLayout layout = sortedRanges.getLayout(context.getSnapshot(), cluster);
+            sources = new BlockSources(cluster, layout, getKeys(List.copyOf(preparedChunks)), workers);
+            replicas = layout.findReplicas(preparedChunks);
+        }
+    }
+
+    private List<Chunk> listAbsentChunks(List<Chunk> chunks, WorkerSet workers) {
+        synchronized (registry) {
+            return chunks.stream()
+                    .filter(chunk -> listCandidates(chunk, workers).isEmpty())
+                    .toList();
         }
     }
 
@@ -120,13 +148,13 @@ final class ChunkPlacement {
         }
     }
 
-    /** Spreads the chunks that have no suitable worker yet in consecutive runs of equal row counts. */
-    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
+    /** Builds a clustered chunk on one of its {@code replicas}, and spreads other new ones in consecutive runs of equal row counts. */
+    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers, Map<Chunk, List<Integer>> replicas) {
         int[] workerIds = new int[chunks.size()];
         List<Integer> unplacedIndexes = new ArrayList<>();
         long unplacedRowCount = 0;
         for (int i = 0; i < workerIds.length; i++) {
-            Integer workerId = findWorker(chunks.get(i), workers);
+            Integer workerId = findWorker(chunks.get(i), workers, replicas.getOrDefault(chunks.get(i), List.of()), i);
             if (workerId != null) {
                 workerIds[i] = workerId;
             } else {
@@ -161,7 +189,7 @@ final class ChunkPlacement {
         return candidates;
     }
 
-    private static @Nullable Integer findWorker(Chunk chunk, WorkerSet workers) {
+    private static @Nullable Integer findWorker(Chunk chunk, WorkerSet workers, List<Integer> replicaIds, int index) {
         List<Integer> candidates = listCandidates(chunk, workers);
         for (int workerId : candidates) {
             if (workers.isPreferred(workerId)) {
@@ -170,6 +198,12 @@ final class ChunkPlacement {
         }
         if (!candidates.isEmpty()) {
             return candidates.getFirst();
+        }
+        List<Integer> preferredIds =
+                replicaIds.stream().filter(workers::isPreferred).toList();
+        if (!preferredIds.isEmpty()) {
+            chunk.primaryWorkerId = replicaIds.getFirst();
+            return preferredIds.get(workers.isPreferred(replicaIds.getFirst()) ? 0 : index % preferredIds.size());
         }
         return chunk.primaryWorkerId != null && workers.isPreferred(chunk.primaryWorkerId)
                 ? chunk.primaryWorkerId
@@ -232,6 +266,7 @@ final class ChunkPlacement {
             Map<Integer, Long> holders = chunks.get(i).bootIdsByHolder;
             if (holders.isEmpty()) {
                 context.addBytesRedistributed(response.getFetchedByteCounts(i));
+                Metrics.counter("arimadb.chunk.built.rows").increment(chunks.get(i).storedRowCount);
             }
             holders.put(worker.id(), worker.bootId());
         }

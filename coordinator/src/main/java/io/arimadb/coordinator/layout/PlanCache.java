@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BlockLayout;
 import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.CountedInterval;
@@ -55,7 +56,8 @@ public final class PlanCache {
         Entry entry = entries.get(key);
         Blocking.acquire(entry.lock, 1);
         try {
-            KeyRangeSet changedKeys = getChangedKeys(entry.snapshot, snapshot);
+            KeyRangeSet changedKeys =
+                    entry.snapshot == null ? KeyRangeSet.ALL : snapshot.getRangesThatDiffer(entry.snapshot);
             if (!changedKeys.isEmpty()) {
                 entry.plan = new ChunkPlanner(
                                 chunkRows,
@@ -72,19 +74,13 @@ public final class PlanCache {
         }
     }
 
-    private static KeyRangeSet getChangedKeys(@Nullable TableSnapshot planned, TableSnapshot requested) {
-        if (planned == null) {
-            return KeyRangeSet.ALL;
-        }
-        return planned.version() <= requested.version()
-                ? requested.getRangesChangedSince(planned.version())
-                : planned.getRangesChangedSince(requested.version());
-    }
-
     private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
         List<BlockSources.Selection> selections = new BlockSources(
-                        cluster, snapshot, new KeyRangeSet(intervals), cluster.getWorkers())
+                        cluster,
+                        BlockLayout.of(snapshot, cluster.catalog().getLocalState()),
+                        new KeyRangeSet(intervals),
+                        cluster.getWorkers())
                 .splitBetweenReplicas();
         List<CountKeysResponse> responses = cluster.getScheduler().mapConcurrently(selections, selection -> {
             BlockSource source = selection.sources().getFirst();

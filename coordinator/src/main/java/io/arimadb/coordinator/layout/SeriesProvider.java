@@ -12,6 +12,7 @@ import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
@@ -35,10 +36,13 @@ public final class SeriesProvider implements SeriesSource {
     private final ChunkDispatcher dispatcher;
     private final ChunkMaintenance maintenance;
     private final PlanCache plans;
+    private final SortedRanges sortedRanges;
     private final long epoch;
 
     /** Does not block. */
-    public SeriesProvider(ChunkCluster cluster, PlanCache plans, MemoryBudget budget, long epoch) {
+    public SeriesProvider(
+            ChunkCluster cluster, PlanCache plans, SortedRanges sortedRanges, MemoryBudget budget, long epoch) {
+        this.sortedRanges = sortedRanges;
         this.cluster = cluster;
         this.plans = plans;
         this.epoch = epoch;
@@ -46,7 +50,7 @@ public final class SeriesProvider implements SeriesSource {
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
 
         registry = new ChunkRegistry(cluster.catalog(), budget);
-        dispatcher = new ChunkDispatcher(cluster, registry);
+        dispatcher = new ChunkDispatcher(cluster, registry, sortedRanges);
 
         maintenance = new ChunkMaintenance(cluster, registry);
     }
@@ -84,8 +88,10 @@ public final class SeriesProvider implements SeriesSource {
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> findCapacity(rowCount));
         maintenance.awaitInventory();
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
+        Runnable closeAction = sortedRanges.openSeries();
         try {
             context.startPhase(SeriesPhase.Step.REDISTRIBUTING);
+            dispatcher.prepareChunks(context, chunks);
             SeriesAssembler assembler = new SeriesAssembler(dispatcher, context, memory, request, chunks);
             context.startPhase(SeriesPhase.Step.FITTING);
             Duration passDuration = estimatePassDuration(rowCount, chunks.size(), workers);
@@ -98,10 +104,12 @@ public final class SeriesProvider implements SeriesSource {
                     },
                     () -> {
                         registry.releaseChunks(chunks);
+                        closeAction.run();
                         memory.close();
                     });
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);
+            closeAction.run();
             throw e;
         }
     }

@@ -104,8 +104,7 @@ final class ClusteringPlanner {
     private boolean hasManyAddedRows(TableRange range) {
         BlockEntry base = range.baseBlock();
         long addedRowCount = range.rowCount() - (base == null ? 0 : base.rowCount());
-        return range.isPlaced()
-                && ADDED_ROW_DIVISOR * addedRowCount >= range.rowCount()
+        return ADDED_ROW_DIVISOR * addedRowCount >= range.rowCount()
                 && (addedRowCount >= minRowCount || largeBlockKeys.overlaps(range.keys()));
     }
 

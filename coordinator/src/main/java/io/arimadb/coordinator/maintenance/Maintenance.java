@@ -4,10 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
+import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -27,6 +31,7 @@ public final class Maintenance implements Catalog.LeaderService {
     private final MaintenanceContext context;
     private final BlockPlacement placement;
     private final PlanCache plans;
+    private final SortedRanges sortedRanges = new SortedRanges(this::startSorting);
     private volatile @Nullable TableCompactor compactor;
     private final Supplier<List<CoordinatorRow>> coordinators;
 
@@ -52,6 +57,10 @@ public final class Maintenance implements Catalog.LeaderService {
         return plans;
     }
 
+    public SortedRanges getSortedRanges() {
+        return sortedRanges;
+    }
+
     /** Returns the health of each table, in order of name. It lists the blocks of all live workers, on any coordinator. */
     public List<TableReplication> getReplicationHealth() {
         CatalogState state = context.catalog().read();
@@ -68,7 +77,7 @@ public final class Maintenance implements Catalog.LeaderService {
      * next round should follow soon.
      */
     public ImmutableMap<String, BooleanSupplier> createRounds(long epoch) {
-        compactor = new TableCompactor(context, placement, plans, epoch);
+        compactor = new TableCompactor(new TableClusterer(context, placement, plans, sortedRanges), epoch);
         return ImmutableMap.of(
                 "replica management", new ReplicaManager(context, epoch)::runRound,
                 "compaction", compactor::runRound,
@@ -85,6 +94,11 @@ public final class Maintenance implements Catalog.LeaderService {
             loops.forEach(BackgroundLoop::stop);
             started.close();
         };
+    }
+
+    private ListenableFuture<?> startSorting(TableSnapshot table) {
+        TableCompactor current = compactor;
+        return current == null ? Futures.immediateVoidFuture() : current.startSorting(table);
     }
 
     private static BackgroundLoop startRounds(String name, BooleanSupplier round) {

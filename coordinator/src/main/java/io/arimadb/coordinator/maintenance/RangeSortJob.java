@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BlockLayout;
 import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -112,7 +113,10 @@ final class RangeSortJob implements Job {
         }
         if (sources == null) {
             sources = new BlockSources(
-                    cluster, table, new KeyRangeSet(Lists.transform(ranges, TableRange::keys)), cluster.getWorkers());
+                    cluster,
+                    BlockLayout.of(table, cluster.catalog().getLocalState()),
+                    new KeyRangeSet(Lists.transform(ranges, TableRange::keys)),
+                    cluster.getWorkers());
         }
         Map<Integer, Deque<Integer>> queues = new TreeMap<>();
         indexes.forEach(index -> queues.computeIfAbsent(plannedWorkerIds.get(index), _ -> new ArrayDeque<>())

@@ -6,14 +6,16 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
-import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.RetryPolicy;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.micrometer.core.instrument.Metrics;
@@ -23,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,10 +35,19 @@ import org.slf4j.LoggerFactory;
  * Rewrites key ranges of a table as one sorted block each, on all workers at once. The workers first sort the ranges
  * onto their own disks, and the other replicas then copy the blocks. Whatever has all its replicas is committed.
  */
-record TableClusterer(MaintenanceContext context, BlockPlacement placement, PlanCache plans) {
+record TableClusterer(
+        MaintenanceContext context, BlockPlacement placement, PlanCache plans, SortedRanges sortedRanges) {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableClusterer.class);
     private static final RetryPolicy RETRY_POLICY =
             RetryPolicy.withBackoff(ArimadbException::isRetryable, Duration.ofSeconds(3));
+
+    /** A search that was submitted before the commit has the old blocks in its snapshot, and opens it a little later. */
+    private static final Duration SORT_RETENTION = Duration.ofMinutes(1);
+
+    /** While searches run, each worker's sorted blocks are replicated at this rate at most. */
+    private static final long BUSY_BYTES_PER_SECOND = 4 << 20;
+
+    private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     static String getQueueKey(TableSnapshot table) {
         return table.id() + ":(clustering)";
@@ -57,8 +70,11 @@ record TableClusterer(MaintenanceContext context, BlockPlacement placement, Plan
         return chosen.isEmpty() ? Map.of() : createPlacement(table).assignRanges(planner.getRanges(), chosen);
     }
 
-    /** Returns the command that commits the compaction {@code transactionId}, whose base is {@code table}. */
-    CatalogCommand clusterRanges(long transactionId, TableSnapshot table) {
+    /** Returns the command that commits the compaction {@code transactionId}, whose base is {@code table}.
+     *
+     * @param sortListener runs once searches can read the sorted blocks
+     */
+    CatalogCommand clusterRanges(long transactionId, TableSnapshot table, Runnable sortListener) {
         ClusteringPlanner planner = createPlanner(table)
                 .orElseThrow(() -> new ArimadbException(ErrorCode.SERIALIZATION_FAILURE, "the table has shrunk"));
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
@@ -71,6 +87,8 @@ record TableClusterer(MaintenanceContext context, BlockPlacement placement, Plan
             LOGGER.info("Cannot sort all ranges of table {} now: {}", table, e.getMessage());
         }
         Metrics.counter("arimadb.clustering.fetched.bytes").increment((double) job.getFetchedByteCount());
+        shareSort(table, job);
+        sortListener.run();
         Map<TableRange, WrittenBlock> blocks = replicateBlocks(table, job.getSortedBlocks());
         blocks.values().removeIf(isIntact.negate());
         if (blocks.isEmpty() && job.getTaskCount() > 0) {
@@ -90,6 +108,44 @@ record TableClusterer(MaintenanceContext context, BlockPlacement placement, Plan
                 transactionId, table, new KeyRangeSet(replacedKeys), List.copyOf(blocks.values()));
     }
 
+    /** A range that was clustered already is built as cheaply from its base block. */
+    private void shareSort(TableSnapshot table, RangeSortJob job) {
+        Map<KeyRange, WrittenBlock> blocks = new LinkedHashMap<>();
+        job.getSortedBlocks().forEach((range, block) -> {
+            if (!range.isPlaced()) {
+                blocks.put(range.keys(), block);
+            }
+        });
+        if (!blocks.isEmpty()) {
+            SortedRanges.Sort sort = new SortedRanges.Sort(table, blocks, new AtomicLong(job.getFetchedByteCount()));
+            sortedRanges.addSort(sort);
+            removeWhenClosed(sort, blocks.values().iterator().next().getId().getTransactionId(), false);
+        }
+    }
+
+    private void removeWhenClosed(SortedRanges.Sort sort, long transactionId, boolean wasClosed) {
+        if (wasClosed) {
+            sortedRanges.removeSort(sort);
+        } else {
+            boolean isClosed = !context.catalog().getLocalState().isTransactionOpen(transactionId);
+            context.getScheduler()
+                    .getClock()
+                    .startTimer(SORT_RETENTION.toNanos())
+                    .addListener(
+                            () -> removeWhenClosed(sort, transactionId, isClosed),
+                            context.getScheduler().getExecutor());
+        }
+    }
+
+    private void yieldToSearches(WrittenBlock block) {
+        Clock clock = context.getScheduler().getClock();
+        long endNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(block.getByteCount()) / BUSY_BYTES_PER_SECOND;
+        for (long remainingNanos;
+                sortedRanges.hasOpenSeries() && (remainingNanos = endNanos - clock.getNanos()) > 0; ) {
+            context.getScheduler().await(clock.startTimer(Math.min(remainingNanos, POLL_NANOS)));
+        }
+    }
+
     private Map<TableRange, WrittenBlock> replicateBlocks(TableSnapshot table, Map<TableRange, WrittenBlock> sorted) {
         RangePlacement ranges = createPlacement(table);
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
@@ -105,16 +161,25 @@ record TableClusterer(MaintenanceContext context, BlockPlacement placement, Plan
         return replicated;
     }
 
-    /** Copies one worker's blocks, one at a time, until a copy fails. */
+    /** Copies one worker's blocks, one at a time, until a copy keeps failing. */
     private Map<TableRange, WrittenBlock> replicateWorkerBlocks(
             Collection<Map.Entry<TableRange, WrittenBlock>> sorted, RangePlacement ranges) {
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         try {
             for (Map.Entry<TableRange, WrittenBlock> entry : sorted) {
                 WrittenBlock block = entry.getValue();
-                BlockTarget target = ranges.chooseTarget(
-                        BlockMessages.fromMessage(block.getId()), entry.getKey(), block.getReplicaWorkerIds(0));
-                replicated.put(entry.getKey(), new BlockWriter(context.directory()).addReplicas(block, target));
+                yieldToSearches(block);
+                BlockId id = BlockMessages.fromMessage(block.getId());
+                replicated.put(
+                        entry.getKey(),
+                        context.getScheduler()
+                                .callWithRetries(
+                                        RETRY_POLICY,
+                                        () -> new BlockWriter(context.directory())
+                                                .addReplicas(
+                                                        block,
+                                                        ranges.chooseTarget(
+                                                                id, entry.getKey(), block.getReplicaWorkerIds(0)))));
             }
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();

@@ -1,27 +1,29 @@
 package io.arimadb.coordinator.maintenance;
 
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.layout.PlanCache;
-import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +40,9 @@ final class TableCompactor implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
     private static final int MAX_RUNNING_COUNT = 8;
 
+    /** A search waits this long for the table's clustering to start, as a merge may have to end first. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
+
     private final MaintenanceContext context;
     private final long epoch;
     private final TableClusterer clusterer;
@@ -47,25 +52,45 @@ final class TableCompactor implements AutoCloseable {
     private final Set<Long> failedClusterings;
 
     private final Set<Long> failedMerges;
-    private final Map<Long, ListenableFuture<?>> runsByTableId = new HashMap<>();
+    private final LoadTracker loads;
+    private final Map<Long, Run> runsByTableId = new LinkedHashMap<>();
     private boolean isClosed;
 
     /** Snapshots that need no compaction. Weak keys are compared by identity. */
     private final Set<TableSnapshot> compactSnapshots =
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
-    TableCompactor(MaintenanceContext context, BlockPlacement placement, PlanCache plans, long epoch) {
-        this.context = context;
+    /** Consecutive compactions of one table. */
+    private static final class Run {
+        final SettableFuture<Boolean> clusteringStart = SettableFuture.create();
+        final SettableFuture<Boolean> sortEnd = SettableFuture.create();
+        ListenableFuture<?> task = Futures.immediateVoidFuture();
+
+        /** Whether a search has asked for clustering since the last compaction began. Guarded by the compactor. */
+        boolean isRequested;
+
+        void releaseSearches() {
+            clusteringStart.set(false);
+            sortEnd.set(false);
+        }
+    }
+
+    TableCompactor(TableClusterer clusterer, long epoch) {
+        this.context = clusterer.context();
         this.epoch = epoch;
-        clusterer = new TableClusterer(context, placement, plans);
-        merger = new BlockMerger(context, placement);
+        this.clusterer = clusterer;
+        merger = new BlockMerger(context, clusterer.placement());
+        loads = new LoadTracker(context.ticker());
         failedClusterings = createExpiringSet();
         failedMerges = createExpiringSet();
     }
 
     /** Starts compacting the tables that may need it, without waiting. Returns whether some had to be left out. */
     synchronized boolean runRound() {
-        runsByTableId.values().removeIf(Future::isDone);
+        if (isClosed) {
+            return false;
+        }
+
         List<TableSnapshot> tables = context.catalog().getLocalState().getTables().stream()
                 .filter(table -> !compactSnapshots.contains(table) && !runsByTableId.containsKey(table.id()))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -74,33 +99,62 @@ final class TableCompactor implements AutoCloseable {
             if (runsByTableId.size() >= MAX_RUNNING_COUNT) {
                 return true;
             }
-            startRun(table.name(), table.id());
+            getRun(table);
         }
         return false;
     }
 
+    /** Clusters the table even if its load has just ended. The future succeeds when no more sorting is to be expected. */
+    synchronized ListenableFuture<?> startSorting(TableSnapshot table) {
+        if (isClosed) {
+            return Futures.immediateVoidFuture();
+        }
+        Run run = getRun(table);
+        run.isRequested = true;
+        return Futures.transformAsync(
+                context.getScheduler()
+                        .startTimeout(Futures.nonCancellationPropagating(run.clusteringStart), START_TIMEOUT),
+                _ -> run.clusteringStart.isDone()
+                        ? Futures.nonCancellationPropagating(run.sortEnd)
+                        : Futures.immediateFuture(false),
+                directExecutor());
+    }
+
     /** Runs one compaction of the table if it needs one, and returns whether that succeeded. */
     boolean compactTable(TableSnapshot table) {
-        if (context.listWritableWorkers().size()
-                < context.catalog().getLocalState().getReplicationFactor()) {
+        return compactTable(table, new Run(), true);
+    }
+
+    private boolean compactTable(TableSnapshot table, Run run, boolean isRequested) {
+        CatalogState state = context.catalog().getLocalState();
+        if (context.listWritableWorkers().size() < state.getReplicationFactor()) {
             return false;
         }
-        Optional<ClusteringPlanner> planner = callUnlessFailed(
-                        failedClusterings, table, () -> clusterer.createPlanner(table))
-                .flatMap(Function.identity());
+        boolean isDeferred = loads.isLoading(state, table) && !isRequested;
+        Optional<ClusteringPlanner> planner = isDeferred
+                ? Optional.empty()
+                : callUnlessFailed(failedClusterings, table, () -> clusterer.createPlanner(table))
+                        .flatMap(Function.identity());
         boolean needsClustering =
                 planner.filter(present -> !present.chooseRanges().isEmpty()).isPresent();
         if (needsClustering
                 && !clusterer.assignRanges(table, planner.orElseThrow()).isEmpty()) {
-            return runCompaction(failedClusterings, table, clusterer::clusterRanges);
+            run.clusteringStart.set(true);
+            return runCompaction(
+                    failedClusterings,
+                    table,
+                    (transactionId, base) -> clusterer.clusterRanges(transactionId, base, run::releaseSearches));
+        }
+        if (isRequested) {
+            run.releaseSearches();
         }
         MergePlanner merges = new MergePlanner(
-                context.catalog().getLocalState().getChunkRows(),
+                state.getChunkRows(),
                 context.listWritableWorkers().size(),
                 planner.map(ClusteringPlanner::getMergeableBlocks).orElse(table.getBlocks()),
                 planner.isEmpty() || needsClustering);
         if (merges.chooseGroups(table, _ -> true).isEmpty()) {
-            if (!needsClustering && !failedClusterings.contains(table.id())) {
+            if (!isDeferred && !needsClustering && !failedClusterings.contains(table.id())) {
                 compactSnapshots.add(table);
             }
             return false;
@@ -120,18 +174,52 @@ final class TableCompactor implements AutoCloseable {
     @Override
     public synchronized void close() {
         isClosed = true;
-        runsByTableId.values().forEach(run -> run.cancel(true));
+        for (Run run : List.copyOf(runsByTableId.values())) {
+            run.task.cancel(true);
+            run.releaseSearches();
+        }
     }
 
-    private void startRun(String tableName, long tableId) {
-        GuardedTask task = new GuardedTask("compaction", () -> {
-            while (findTable(tableName, tableId).map(this::compactTable).orElse(false)) {
-                Blocking.checkInterrupted();
-            }
+    private Run getRun(TableSnapshot table) {
+        return runsByTableId.computeIfAbsent(table.id(), _ -> {
+            Run run = new Run();
+            GuardedTask task = new GuardedTask("compaction", () -> compactRepeatedly(table.name(), table.id(), run));
+            run.task = context.getScheduler().startBlockingCall(Executors.callable(task::run));
+            return run;
         });
-        if (!isClosed) {
-            runsByTableId.put(tableId, context.getScheduler().startBlockingCall(Executors.callable(task::run)));
+    }
+
+    private void compactRepeatedly(String tableName, long tableId, Run run) {
+        try {
+            boolean hasCompacted;
+            do {
+                Blocking.checkInterrupted();
+                boolean isRequested = takeRequest(run);
+                hasCompacted = findTable(tableName, tableId)
+                        .map(table -> compactTable(table, run, isRequested))
+                        .orElse(false);
+            } while (hasCompacted || !endRunUnlessRequested(tableId, run));
+        } finally {
+            endRun(tableId, run);
         }
+    }
+
+    private synchronized boolean takeRequest(Run run) {
+        boolean isRequested = run.isRequested;
+        run.isRequested = false;
+        return isRequested;
+    }
+
+    private synchronized boolean endRunUnlessRequested(long tableId, Run run) {
+        if (!run.isRequested) {
+            endRun(tableId, run);
+        }
+        return !run.isRequested;
+    }
+
+    private synchronized void endRun(long tableId, Run run) {
+        runsByTableId.remove(tableId, run);
+        run.releaseSearches();
     }
 
     private boolean runCompaction(

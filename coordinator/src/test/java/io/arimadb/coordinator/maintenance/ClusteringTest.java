@@ -2,6 +2,7 @@ package io.arimadb.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -48,6 +49,53 @@ class ClusteringTest extends MaintenanceTestBase {
         assertThat(getTable().version()).isEqualTo(42);
         assertThat(getTable().getBlocks()).anyMatch(block -> block.rowCount() == CHUNK_ROWS);
         assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
+    }
+
+    @Test
+    void shuffledLoadBecomesOneBlockForEachRange() throws IOException {
+        startCluster(4, 2, CHUNK_ROWS);
+        insertShuffledKeys();
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        assertThat(getTable().version()).isEqualTo(2);
+        assertThat(getTable().tombstones().asList()).isEmpty();
+        assertThat(getTable().getBlocks()).hasSize(16).allSatisfy(block -> {
+            assertThat(block.keyRange().lastKey() - block.keyRange().firstKey()).isEqualTo(CHUNK_ROWS - 1);
+            assertThat(getReplicas(block.id()))
+                    .hasSize(2)
+                    .allMatch(workerId -> cluster.listBlocks(workerId).contains(block.id()));
+        });
+        assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
+    }
+
+    @Test
+    void tableWithoutRoomStaysAsItIs() throws IOException {
+        startCluster(1, 1, CHUNK_ROWS);
+        insertShuffledKeys();
+        TableSnapshot loaded = getTable();
+        cluster.stopWorker(1);
+        cluster.startWorker(1, 2 * loaded.sumStoredBytes());
+
+        assertThat(compactor.compactTable(loaded)).isFalse();
+
+        assertThat(cluster.listBlocks(1))
+                .containsExactlyElementsOf(loaded.blocksById().keySet());
+    }
+
+    @Test
+    void loadIsQuietOnceItsRowsStopGrowing() throws IOException {
+        startCluster(1, 1, CHUNK_ROWS);
+        LoadTracker loads = new LoadTracker(context.ticker());
+        for (int round = 0; round < 3; round++) {
+            insertShuffledKeys();
+            assertThat(loads.isLoading(cluster.catalog.read(), getTable())).isTrue();
+            advanceClock(LoadTracker.QUIET_PERIOD);
+        }
+        insertKeys(ROW_COUNT, ROW_COUNT + 1);
+
+        assertThat(loads.isLoading(cluster.catalog.read(), getTable())).isFalse();
     }
 
     private void insertShuffledKeys() {

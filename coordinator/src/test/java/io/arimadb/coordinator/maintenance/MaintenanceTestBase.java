@@ -3,10 +3,12 @@ package io.arimadb.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Futures;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.ReadView;
@@ -61,7 +63,13 @@ abstract class MaintenanceTestBase {
             }
         });
         manager = new ReplicaManager(context, 1);
-        compactor = new TableCompactor(context, cluster.placement, new PlanCache(context.getChunkCluster()), 1);
+        compactor = new TableCompactor(
+                new TableClusterer(
+                        context,
+                        cluster.placement,
+                        new PlanCache(context.getChunkCluster()),
+                        new SortedRanges(_ -> Futures.immediateVoidFuture())),
+                1);
         commit(transaction ->
                 transaction.createTable(TABLE, new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0)));
     }

@@ -21,6 +21,7 @@ final class SimulatedLeader {
 
     final long epoch;
     final ChunkRegistry registry;
+    private final Maintenance maintenance;
     final ChunkDispatcher dispatcher;
     final ChunkMaintenance chunkMaintenance;
 
@@ -32,16 +33,14 @@ final class SimulatedLeader {
         epoch = cluster.catalog.getEpoch();
         ChunkCluster chunkCluster = new ChunkCluster(cluster.catalog, cluster, new ChunkClient(cluster.directory));
         registry = new ChunkRegistry(cluster.catalog, new MemoryBudget(1L << 30));
-        dispatcher = new ChunkDispatcher(chunkCluster, registry, treeMergeWorkerCount);
+        BlockPlacement placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
+        maintenance = new Maintenance(cluster.catalog, cluster, cluster.directory, placement, List::of);
+        dispatcher = new ChunkDispatcher(chunkCluster, registry, maintenance.getSortedRanges(), treeMergeWorkerCount);
         chunkMaintenance = new ChunkMaintenance(chunkCluster, registry);
     }
 
     void startBlockMaintenance() {
-        BlockPlacement placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
-        new Maintenance(cluster.catalog, cluster, cluster.directory, placement, List::of)
-                .createRounds(epoch)
-                .values()
-                .forEach(round -> cluster.loop.execute(() -> runRound(round)));
+        maintenance.createRounds(epoch).values().forEach(round -> cluster.loop.execute(() -> runRound(round)));
     }
 
     /** A running round of maintenance continues, as on a leader that has not yet learned of its successor. */

@@ -109,6 +109,12 @@ public final class Scheduler {
         return Futures.submit(call, executor);
     }
 
+    /** Returns a future that ends with {@code future}, or succeeds after {@code timeout}. */
+    public ListenableFuture<?> startTimeout(ListenableFuture<?> future, Duration timeout) {
+        return Futures.inCompletionOrder(List.<ListenableFuture<?>>of(future, clock.startTimer(timeout.toNanos())))
+                .getFirst();
+    }
+
     /** Repeats {@code operation} on the calling thread until it succeeds or {@code policy} gives up. */
     public <T> T callWithRetries(RetryPolicy policy, Supplier<T> operation) {
         Backoff backoff = new Backoff(policy, clock, random);
@@ -158,7 +164,8 @@ public final class Scheduler {
         return failureDecoder.apply(failure);
     }
 
-    private <T> T await(Future<T> future) {
+    /** Waits for {@code future} by the scheduler's clock, and cancels it if the calling thread is interrupted. */
+    public <T> T await(Future<T> future) {
         clock.advanceUntilDone(future);
         return Blocking.awaitOrCancel(future);
     }

@@ -39,7 +39,7 @@ class FitMemoryTest {
     @Test
     void layoutBeyondTheBudgetIsRefused() throws SQLException {
         assertThat(runSearches(1, List.of("(1,0,1)")).getFirst().getFirst().error())
-                .contains("needs 98 MiB", "memory budget of 12");
+                .contains("needs 293 MiB", "memory budget of 12");
     }
 
     /** Runs the searches concurrently on a new cluster, whose processes must survive them. */

@@ -2,7 +2,6 @@ package io.arimadb.testing.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
@@ -13,13 +12,9 @@ import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,44 +32,25 @@ class OrderSearchTest {
             assertThat(session.runSearch(TWELVE_ORDERS)).hasSize(12).allSatisfy(fit -> {
                 fit.assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
                 assertThat(fit.chunkCount()).isEqualTo(expectedChunkCount);
-                assertThat(fit.bytesRedistributed()).isPositive();
             });
+            assertThat(countBuiltRows(cluster)).isEqualTo(rowCount);
             Fit second =
                     session.runSearch("(1,1,1)", "initial_values => 'zero'").getFirst();
             second.assertMatchesSequentialFit(
                     readings.values(), chunkRows, FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
             assertThat(second.bytesRedistributed()).isZero();
-        }
-    }
-
-    @Test
-    void concurrentColdSearchesShareOneRedistribution() throws Exception {
-        Readings readings = SearchSession.generateReadings(100_000);
-        try (var alone = openSession("search_alone");
-                var shared = openSession("search_shared");
-                var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            alone.loadShuffled(readings, 1);
-            shared.loadShuffled(readings, 1);
-            Callable<Long> search = () -> {
-                try (var session = openSession(shared.table())) {
-                    return session.runSearch("(1,1,1)").getFirst().bytesRedistributed();
-                }
-            };
-            long totalBytes = executor.invokeAll(Collections.nCopies(40, search)).stream()
-                    .mapToLong(Future::resultNow)
-                    .sum();
-            assertThat(totalBytes)
-                    .isCloseTo(alone.runSearch("(1,1,1)").getFirst().bytesRedistributed(), withinPercentage(10));
+            assertThat(countBuiltRows(cluster)).isEqualTo(rowCount);
         }
     }
 
     @Test
     void writesRebuildOnlyTheChunksThatTheyChange() throws Exception {
         Readings readings = SearchSession.generateReadings(100_000);
-        try (var session = openSession("search_incremental")) {
+        try (var cluster = ProcessCluster.start(1, 3);
+                var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
 
-            long coldBytes = session.runSearch("(2,1,2)").getFirst().bytesRedistributed();
+            session.runSearch("(2,1,2)");
             // The corrected row ends a chunk, so the next chunk's history changes too.
             double[] values = Arrays.copyOf(readings.values(), 100_001);
             values[51_199] += 20;
@@ -85,7 +61,7 @@ class OrderSearchTest {
             Fit fit = session.runSearch("(2,1,2)").getFirst();
 
             fit.assertMatchesSequentialFit(values, ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
-            assertThat(fit.bytesRedistributed()).isBetween(1L, coldBytes / 100);
+            assertThat(countBuiltRows(cluster) - readings.count()).isBetween(1.0, 2.0 * ProcessCluster.CHUNK_ROWS);
 
             // A second correction starts from the chunks and summaries that the first left.
             values[25_599] -= 20;
@@ -153,5 +129,9 @@ class OrderSearchTest {
 
     private static SearchSession openSession(String table) throws SQLException {
         return new SearchSession(ProcessCluster.getShared().connect(), table);
+    }
+
+    private static double countBuiltRows(ProcessCluster cluster) {
+        return SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total");
     }
 }

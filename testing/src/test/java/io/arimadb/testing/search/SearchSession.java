@@ -12,6 +12,7 @@ import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkBoundaries;
+import io.arimadb.testing.ProcessCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.lang.foreign.MemorySegment;
@@ -100,11 +101,20 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
         }
     }
 
+    /** Returns a counter of the first coordinator. */
+    static double fetchMetric(ProcessCluster cluster, String name) {
+        return cluster.getCoordinators().getFirst().fetchMetrics().orElseThrow().getOrDefault(name, 0.0);
+    }
+
     List<Fit> runSearch(String orders, String... options) throws SQLException {
+        return runColumnSearch("value", orders, options);
+    }
+
+    List<Fit> runColumnSearch(String column, String orders, String... options) throws SQLException {
         String arguments = options.length == 0 ? "" : ", " + String.join(", ", options);
         try (var statement = connection.createStatement()) {
-            ResultSet rows = statement.executeQuery("SELECT * FROM arima_fit('%s', 'value', '%s'%s) ORDER BY fit_id"
-                    .formatted(table, orders, arguments));
+            ResultSet rows = statement.executeQuery("SELECT * FROM arima_fit('%s', '%s', '%s'%s) ORDER BY fit_id"
+                    .formatted(table, column, orders, arguments));
             List<Fit> fits = new ArrayList<>();
             while (rows.next()) {
                 List<Double> estimates = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.model.readings.Readings;
@@ -94,15 +93,11 @@ final class ChunkBuilder {
                 batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
         long byteCount = BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * rowCounts.getMax();
         try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
-            return ImmutableMap.copyOf(exchange.processRanges(
-                    template, request.getSourcesList(), request.getWorkerId(), slices -> {
+            return ImmutableMap.copyOf(
+                    exchange.processRanges(template, request.getSourcesList(), request.getWorkerId(), slices -> {
                         PlannedChunk chunk = batch.get(slices.rangeIndex());
                         buildChunk(chunk, slices);
-                        return Map.entry(
-                                chunk,
-                                slices.parts().stream()
-                                        .mapToLong(ByteString::size)
-                                        .sum());
+                        return Map.entry(chunk, slices.remoteByteCount());
                     }));
         }
     }

@@ -1,0 +1,97 @@
+package io.arimadb.testing.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.search.SearchSession.Fit;
+import java.io.StringReader;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+class ClusteredSearchTest {
+    private static final int ROW_COUNT = 50_000;
+
+    /** With seven workers and three replicas, most workers do not hold the loaded block. */
+    @Test
+    void seriesIsSortedOnceForAllSearchesColumnsAndRestarts() throws Exception {
+        Readings readings = SearchSession.generateReadings(ROW_COUNT);
+        try (var cluster = ProcessCluster.start(1, 7);
+                var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try (var connection = cluster.connect();
+                    var statement = connection.createStatement()) {
+                statement.execute(
+                        "CREATE TABLE readings (ts bigint, note text, value double precision, twice double precision)");
+                String text = IntStream.range(0, ROW_COUNT)
+                        .mapToObj(i ->
+                                "%d\trow %d\t%s\t%s\n".formatted(i, i, readings.values()[i], 2 * readings.values()[i]))
+                        .collect(Collectors.joining());
+                connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY readings FROM STDIN", new StringReader(text));
+            }
+            List<Fit> fits =
+                    executor
+                            .invokeAll(Collections.nCopies(40, (Callable<Fit>) () -> runSearch(cluster, "value")))
+                            .stream()
+                            .map(Future::resultNow)
+                            .toList();
+
+            assertThat(fits)
+                    .allSatisfy(fit -> fit.assertMatchesSequentialFit(
+                            readings.values(), ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT));
+            assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
+                    .isEqualTo(ROW_COUNT);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> countBlocks(cluster) == Math.ceilDiv(ROW_COUNT, ProcessCluster.CHUNK_ROWS));
+            assertThat(SearchSession.fetchMetric(cluster, "arimadb_clustering_rows_total"))
+                    .isEqualTo(ROW_COUNT);
+
+            cluster.getWorkers().forEach(ProcessNode::kill);
+            cluster.getCoordinators().forEach(ProcessNode::kill);
+            cluster.startStoppedNodes();
+
+            Fit restarted = runSearch(cluster, "value");
+            restarted.assertMatchesSequentialFit(readings.values(), ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
+            assertThat(restarted.bytesRedistributed()).isZero();
+            Fit secondColumn = runSearch(cluster, "twice");
+            secondColumn.assertMatchesSequentialFit(
+                    Arrays.stream(readings.values()).map(value -> 2 * value).toArray(),
+                    ProcessCluster.CHUNK_ROWS,
+                    FitOptions.DEFAULT);
+            assertThat(secondColumn.bytesRedistributed()).isZero();
+            assertThat(SearchSession.fetchMetric(cluster, "arimadb_clustering_rows_total"))
+                    .isZero();
+        }
+    }
+
+    private static Fit runSearch(ProcessCluster cluster, String column) throws SQLException {
+        try (var session = new SearchSession(cluster.connect(), "readings")) {
+            return session.runColumnSearch(column, "(1,1,1)").getFirst();
+        }
+    }
+
+    private static long countBlocks(ProcessCluster cluster) throws SQLException {
+        try (var connection = cluster.connect();
+                var statement = connection.createStatement()) {
+            ResultSet rows = statement.executeQuery("SELECT block_count FROM arimadb_replication");
+            rows.next();
+            return rows.getLong(1);
+        }
+    }
+}
