@@ -53,12 +53,47 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         return lags[lags.length - 1];
     }
 
-    /** Given this model of a series' differences minus {@code center}, returns the same model of the series. */
-    Autoregression integrate(int differenceCount, double center) {
-        double[] polynomial = new double[getMaxLag() + differenceCount + 1];
+    /** Returns the weight of every lag, followed by {@code paddingLength} zeros. */
+    double[] getPolynomial(int paddingLength) {
+        double[] polynomial = new double[getMaxLag() + paddingLength + 1];
         for (int i = 0; i < lags.length; i++) {
             polynomial[lags[i]] = weights[i];
         }
+        return polynomial;
+    }
+
+    /** Writes the residuals of the rows from {@code start} to at least {@code end}, and returns the row after the last. */
+    int computeResiduals(double[] values, int start, int end, double[] residuals) {
+        int row = start;
+        for (; row < end && row + 4 <= values.length; row += 4) {
+            double sum0 = -intercept;
+            double sum1 = -intercept;
+            double sum2 = -intercept;
+            double sum3 = -intercept;
+            for (int i = 0; i < lags.length; i++) {
+                int first = row - lags[i];
+                sum0 += weights[i] * values[first];
+                sum1 += weights[i] * values[first + 1];
+                sum2 += weights[i] * values[first + 2];
+                sum3 += weights[i] * values[first + 3];
+            }
+            residuals[row] = sum0;
+            residuals[row + 1] = sum1;
+            residuals[row + 2] = sum2;
+            residuals[row + 3] = sum3;
+        }
+        for (; row < end; row++) {
+            residuals[row] = -intercept;
+            for (int i = 0; i < lags.length; i++) {
+                residuals[row] += weights[i] * values[row - lags[i]];
+            }
+        }
+        return row;
+    }
+
+    /** Given this model of a series' differences minus {@code center}, returns the same model of the series. */
+    Autoregression integrate(int differenceCount, double center) {
+        double[] polynomial = getPolynomial(differenceCount);
         for (int pass = 0; pass < differenceCount; pass++) {
             for (int lag = polynomial.length - 1; lag > 0; lag--) {
                 polynomial[lag] -= polynomial[lag - 1];
@@ -117,18 +152,24 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
     }
 
     static double sumProducts(double[] values, int distance, int start, int end) {
-        double sum = 0;
-        for (int i = start; i < end; i++) {
-            sum += values[i] * values[i + distance];
+        double evenSum = 0;
+        double oddSum = 0;
+        int i = start;
+        for (; i + 1 < end; i += 2) {
+            evenSum += values[i] * values[i + distance];
+            oddSum += values[i + 1] * values[i + 1 + distance];
         }
-        return sum;
+        return evenSum + oddSum + (i < end ? values[i] * values[i + distance] : 0);
     }
 
     static double sumRange(double[] values, int start, int end) {
-        double sum = 0;
-        for (int i = start; i < end; i++) {
-            sum += values[i];
+        double evenSum = 0;
+        double oddSum = 0;
+        int i = start;
+        for (; i + 1 < end; i += 2) {
+            evenSum += values[i];
+            oddSum += values[i + 1];
         }
-        return sum;
+        return evenSum + oddSum + (i < end ? values[i] : 0);
     }
 }

@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
@@ -28,9 +27,6 @@ final class ConditionalDraw {
     /** The rows without a reading, ascending. */
     private final int[] missingRows;
 
-    /** For each row, its index in {@link #missingRows}, or -1. */
-    private final int[] unknownIndexes;
-
     /** For each of {@link #missingRows}, a hash of its time. */
     private final long[] seeds;
 
@@ -38,11 +34,6 @@ final class ConditionalDraw {
         this.seeds = seeds;
         this.values = values;
         this.missingRows = missingRows;
-        unknownIndexes = new int[values.length];
-        Arrays.fill(unknownIndexes, -1);
-        for (int i = 0; i < missingRows.length; i++) {
-            unknownIndexes[missingRows[i]] = i;
-        }
     }
 
     /**
@@ -50,21 +41,24 @@ final class ConditionalDraw {
      * lines remain if the readings are too few for a model, or if a draw overflows.
      *
      * @param rows with a straight line across each gap; the first and the last row of the range are readings
+     * @param marginRowCount the number of first rows that the caller discards
      * @param lags the lags of the model, ascending from 0, of which a short range uses the first
      */
-    static double[] drawValues(Readings rows, int start, int end, int[] lags) {
+    static double[] drawValues(Readings rows, int start, int end, int marginRowCount, int[] lags) {
         double[] lines = Arrays.copyOfRange(rows.values(), start, end);
-        long[] keys = Arrays.copyOfRange(rows.keys(), start, end);
-        int[] missingRows = new int[keys.length];
+        long[] keys = rows.keys();
+        int[] missingRows = new int[lines.length];
         int missingCount = 0;
         double maxMagnitude = 0;
-        for (int row = 0; row < keys.length; row++) {
-            maxMagnitude = Math.abs(lines[row]) > maxMagnitude ? Math.abs(lines[row]) : maxMagnitude;
-            if (row + 1 < keys.length && keys[row] == keys[row + 1]) {
+        for (int row = 0; row < lines.length; row++) {
+            if (Math.abs(lines[row]) > maxMagnitude) {
+                maxMagnitude = Math.abs(lines[row]);
+            }
+            if (row + 1 < lines.length && keys[start + row] == keys[start + row + 1]) {
                 missingRows[missingCount++] = row;
             }
         }
-        int readingCount = keys.length - missingCount;
+        int readingCount = lines.length - missingCount;
         if (readingCount < MIN_READING_COUNT) {
             return lines;
         }
@@ -76,10 +70,10 @@ final class ConditionalDraw {
         long[] seeds = new long[missingCount];
         for (int i = missingCount - 1; i >= 0; i--) {
             boolean endsGap = i == missingCount - 1 || missingRows[i + 1] != missingRows[i] + 1;
-            seeds[i] = RandomSequence.mixBits(endsGap ? keys[missingRows[i]] : seeds[i + 1]);
+            seeds[i] = RandomSequence.mixBits(endsGap ? keys[start + missingRows[i]] : seeds[i + 1]);
         }
         ConditionalDraw draw = new ConditionalDraw(scaled, Arrays.copyOf(missingRows, missingCount), seeds);
-        draw.iterate(Arrays.stream(lags)
+        draw.iterate(marginRowCount, Arrays.stream(lags)
                 .limit(1 + readingCount / READINGS_PER_LAG)
                 .filter(lag -> lag <= readingCount / 3)
                 .toArray());
@@ -90,14 +84,15 @@ final class ConditionalDraw {
         return lines;
     }
 
-    private void iterate(int[] lags) {
+    private void iterate(int marginRowCount, int[] lags) {
         // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
         double contraction = Math.min(3.0 * missingRows.length / values.length, 0.7);
         int differenceCount = chooseDifferenceCount();
+        int headRowCount = lags[lags.length - 1] + differenceCount;
         int iteration = 0;
         for (double bias = 1; bias > BIAS_TOLERANCE; bias *= contraction) {
-            // The first rows have too few predecessors, so they are drawn in reversed time.
-            if (missingRows[0] < lags[lags.length - 1] + differenceCount) {
+            // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates them.
+            if (missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount) {
                 Doubles.reverse(values);
                 createReversed().fitAndDraw(lags, differenceCount, iteration++);
                 Doubles.reverse(values);
@@ -168,27 +163,39 @@ final class ConditionalDraw {
         int[] lags = model.lags();
         double[] weights = model.weights();
         int maxLag = model.getMaxLag();
-        ProfileCholesky precision = new ProfileCholesky(findFirstColumns(maxLag));
-        double[] steps = new double[missingRows.length];
-        int[] termUnknowns = new int[lags.length];
-        double[] termWeights = new double[lags.length];
-        BitSet equations = findEquations(lags);
-        for (int row = equations.nextSetBit(0); row >= 0; row = equations.nextSetBit(row + 1)) {
-            double residual = -model.intercept();
-            int termCount = 0;
-            for (int i = 0; i < lags.length; i++) {
-                int termRow = row - lags[i];
-                residual += weights[i] * values[termRow];
-                if (unknownIndexes[termRow] >= 0 && termRow >= maxLag) {
-                    termUnknowns[termCount] = unknownIndexes[termRow];
-                    termWeights[termCount++] = weights[i];
-                }
+        int[] firstColumns = findFirstColumns(maxLag);
+        ProfileCholesky precision = new ProfileCholesky(firstColumns);
+        double[] polynomial = model.getPolynomial(0);
+        double[] weightProducts = new double[maxLag + 1];
+        for (int i = 0; i < lags.length; i++) {
+            for (int j = 0; j <= i; j++) {
+                weightProducts[lags[i] - lags[j]] += weights[i] * weights[j];
             }
-            for (int i = 0; i < termCount; i++) {
-                steps[termUnknowns[i]] -= termWeights[i] * residual;
-                for (int j = 0; j <= i; j++) {
-                    precision.addEntry(termUnknowns[j], termUnknowns[i], termWeights[i] * termWeights[j]);
-                }
+        }
+        double[] steps = new double[missingRows.length];
+        double[] residuals = new double[values.length + maxLag];
+        int computedEnd = 0;
+        for (int i = 0; i < steps.length; i++) {
+            int row = missingRows[i];
+            if (row < maxLag) {
+                continue;
+            }
+            int end = Math.min(values.length, row + maxLag + 1);
+            computedEnd = model.computeResiduals(values, Math.max(row, computedEnd), end, residuals);
+            double gradient = 0;
+            for (int k = 0; k < lags.length; k++) {
+                gradient += weights[k] * residuals[row + lags[k]];
+            }
+            steps[i] = -gradient;
+            for (int j = i; j >= firstColumns[i] && missingRows[j] >= maxLag; j--) {
+                int distance = row - missingRows[j];
+                int sharedCount = end - row;
+                precision.addEntry(
+                        i,
+                        j,
+                        sharedCount > maxLag - distance
+                                ? weightProducts[distance]
+                                : Autoregression.sumProducts(polynomial, distance, 0, sharedCount));
             }
         }
         precision.factorize();
@@ -200,19 +207,6 @@ final class ConditionalDraw {
         for (int i = 0; i < steps.length; i++) {
             values[missingRows[i]] += steps[i];
         }
-    }
-
-    /** Returns the rows whose residuals can involve a missing value. */
-    private BitSet findEquations(int[] lags) {
-        int maxLag = lags[lags.length - 1];
-        BitSet equations = new BitSet(values.length);
-        for (int row : missingRows) {
-            for (int lag : lags) {
-                equations.set(Math.min(row + lag, values.length - 1));
-            }
-        }
-        equations.clear(0, maxLag);
-        return equations;
     }
 
     private int[] findFirstColumns(int maxLag) {

@@ -1,6 +1,6 @@
 package io.arimadb.model.readings;
 
-import java.util.Arrays;
+import com.google.common.math.LongMath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,10 +93,13 @@ public record GapFill(Kind kind, List<Integer> periods, int maxGapLength) {
     public Readings fillGaps(Readings readings, TimeGrid grid, @Nullable Reading previous) {
         int[] lengths = new int[readings.count()];
         long rowCount = readings.count();
+        long previousIndex = previous == null ? Long.MAX_VALUE : grid.getIndex(previous.key());
         for (int i = 0; i < lengths.length; i++) {
-            long previousKey = i == 0 && previous != null ? previous.key() : readings.keys()[Math.max(0, i - 1)];
-            long missingCount = grid.countMissing(previousKey, readings.keys()[i]);
-            lengths[i] = missingCount == 0 ? 0 : Math.toIntExact(getLength(missingCount));
+            long index = grid.getIndex(readings.keys()[i]);
+            if (index > previousIndex && index - 1 > previousIndex) {
+                lengths[i] = Math.toIntExact(getLength(LongMath.saturatedSubtract(index, previousIndex) - 1));
+            }
+            previousIndex = index;
             rowCount += lengths[i];
         }
         long[] keys = new long[Math.toIntExact(rowCount)];
@@ -104,12 +107,13 @@ public record GapFill(Kind kind, List<Integer> periods, int maxGapLength) {
         double previousValue = previous == null ? Double.NaN : previous.value();
         for (int i = 0, row = 0; i < lengths.length; i++) {
             double value = readings.values()[i];
-            Arrays.fill(keys, row, row + lengths[i] + 1, readings.keys()[i]);
             for (int step = 1; step <= lengths[i]; step++) {
+                keys[row] = readings.keys()[i];
                 values[row++] = kind == Kind.MARK
                         ? Double.NaN
                         : previousValue + (value - previousValue) * step / (lengths[i] + 1);
             }
+            keys[row] = readings.keys()[i];
             values[row++] = value;
             previousValue = value;
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * inner windows alone. The others are its <em>edge windows</em>, which {@link #drawEdgeWindows} draws. Immutable.
  */
 public final class GapSampler {
-    private static final int SHORT_LAG_COUNT = 16;
+    private static final int SHORT_LAG_COUNT = 15;
 
     /** Where many values are drawn, the error of a short autoregression outweighs the time of a longer one. */
     private static final int DENSE_SHORT_LAG_COUNT = 32;
@@ -192,7 +192,7 @@ public final class GapSampler {
         }
         boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (readingRows[last] - readingRows[first]);
         double[] values = ConditionalDraw.drawValues(
-                lines.rows, readingRows[first], readingRows[last] + 1, isDense ? denseLags : lags);
+                lines.rows, readingRows[first], readingRows[last] + 1, firstRow - readingRows[first], isDense ? denseLags : lags);
         return Arrays.copyOfRange(values, firstRow - readingRows[first], endRow - readingRows[first]);
     }
 
