@@ -3,6 +3,7 @@ package io.arimadb.model.readings;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,16 @@ public record GridSelection(
     }
 
     public Readings selectReadings(Readings rows) {
-        long[] keys = new long[rows.count()];
-        double[] values = new double[rows.count()];
         int count = 0;
-        for (int i = 0; i < rows.count(); i++) {
+        while (count < rows.count() && isKept(rows, count, grid.getIndex(rows.keys()[count]))) {
+            count++;
+        }
+        if (count == rows.count()) {
+            return rows;
+        }
+        long[] keys = Arrays.copyOf(rows.keys(), rows.count());
+        double[] values = Arrays.copyOf(rows.values(), rows.count());
+        for (int i = count; i < rows.count(); i++) {
             if (isKept(rows, i, grid.getIndex(rows.keys()[i]))) {
                 keys[count] = rows.keys()[i];
                 values[count++] = rows.values()[i];

@@ -83,7 +83,11 @@ final class ChunkContents implements AutoCloseable {
 
     /** Returns the rows that a fit sees of this whole chunk. They depend on nothing but it and {@code options}. */
     ChunkContents deriveView(MemoryPool pool, RowSelection options) {
-        Readings.Selection selection = toReadings()
+        ReadingStatistics statistics = ChunkMessages.toStatistics(description);
+        boolean keepsAllRows = statistics.duplicates().count() == 0
+                && options.getRange().getFirstKey() <= statistics.firstKey()
+                && options.getRange().getLastKey() >= statistics.last().key();
+        Readings.Selection selection = keepsAllRows ? new Readings.Selection(toReadings(), statistics) : toReadings()
                 .select(
                         options.getRange().getFirstKey(),
                         options.getRange().getLastKey(),

@@ -9,6 +9,9 @@ import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.storage.GridSorter.FullGrid;
+import com.google.common.util.concurrent.Striped;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,6 +35,7 @@ public final class ChunkStore implements AutoCloseable {
 
     private final List<ChunkSegment> segments;
     private final Map<ChunkView, StoredChunk> chunks = new ConcurrentHashMap<>();
+    private final Striped<Lock> derivationLocks = Striped.lazyWeakLock(1 << 16);
     private final MemoryPool pool;
     private volatile long lastUseNanos = System.nanoTime();
     private final BackgroundLoop diskBudgetLoop;
@@ -93,12 +97,7 @@ public final class ChunkStore implements AutoCloseable {
 
     /** Applies {@code reader} to a view, or returns empty if this worker does not hold its chunk. */
     <T> Optional<T> readChunk(ChunkView view, Function<ChunkContents, T> reader) {
-        StoredChunk chunk = chunks.get(view);
-        if ((chunk == null || chunk.isLost()) && view.hasSelection()) {
-            chunk = readChunk(toWholeView(view.getId()), whole -> whole.deriveView(pool, view.getSelection()))
-                    .map(derived -> insertChunk(view, derived, false))
-                    .orElse(null);
-        }
+        StoredChunk chunk = view.hasSelection() ? findOrDeriveView(view) : chunks.get(view);
         if (chunk == null) {
             return Optional.empty();
         }
@@ -132,6 +131,22 @@ public final class ChunkStore implements AutoCloseable {
         diskBudgetLoop.stop();
         dropViews(_ -> true);
         pool.close();
+    }
+
+    /** Concurrent tasks on one view share its derivation. */
+    private @Nullable StoredChunk findOrDeriveView(ChunkView view) {
+        Lock lock = derivationLocks.get(view);
+        lock.lock();
+        try {
+            StoredChunk chunk = chunks.get(view);
+            return chunk != null && !chunk.isLost()
+                    ? chunk
+                    : readChunk(toWholeView(view.getId()), whole -> whole.deriveView(pool, view.getSelection()))
+                            .map(derived -> insertChunk(view, derived, false))
+                            .orElse(null);
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void dropViews(Predicate<ChunkView> filter) {
