@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
@@ -21,6 +22,9 @@ final class ConditionalDraw {
 
     /** The share of the straight line's bias that may remain. */
     private static final double BIAS_TOLERANCE = 1e-3;
+
+    private static final int MAX_SHAPE_SEASON_COUNT = 4;
+    private static final int MAX_ITERATION_COUNT = 80;
 
     private final double[] values;
 
@@ -44,7 +48,7 @@ final class ConditionalDraw {
      * @param marginRowCount the number of first rows that the caller discards
      * @param lags the lags of the model, ascending from 0, of which a short range uses the first
      */
-    static double[] drawValues(Readings rows, int start, int end, int marginRowCount, int[] lags) {
+    static double[] drawValues(Readings rows, int start, int end, int marginRowCount, int[] lags, int period) {
         double[] lines = Arrays.copyOfRange(rows.values(), start, end);
         long[] keys = rows.keys();
         int[] missingRows = new int[lines.length];
@@ -73,6 +77,9 @@ final class ConditionalDraw {
             seeds[i] = RandomSequence.mixBits(endsGap ? keys[start + missingRows[i]] : seeds[i + 1]);
         }
         ConditionalDraw draw = new ConditionalDraw(scaled, Arrays.copyOf(missingRows, missingCount), seeds);
+        if (period > 1) {
+            draw.addSeasonalShape(period);
+        }
         draw.iterate(marginRowCount, Arrays.stream(lags)
                 .limit(1 + readingCount / READINGS_PER_LAG)
                 .filter(lag -> lag <= readingCount / 3)
@@ -84,20 +91,46 @@ final class ConditionalDraw {
         return lines;
     }
 
+    /**
+     * Bends each line as the readings of a nearby season bend. If gaps recur regularly, so do the errors of straight lines,
+     * and the autoregression would reproduce them.
+     */
+    private void addSeasonalShape(int period) {
+        BitSet isReading = new BitSet();
+        isReading.set(0, values.length);
+        Arrays.stream(missingRows).forEach(isReading::clear);
+        for (int row : missingRows) {
+            int before = isReading.previousSetBit(row);
+            int after = isReading.nextSetBit(row);
+            for (int attempt = 2; attempt <= 2 * MAX_SHAPE_SEASON_COUNT + 1; attempt++) {
+                int shift = attempt / 2 * (attempt % 2 == 0 ? -period : period);
+                if (before + shift >= 0 && isReading.get(before + shift) && isReading.get(row + shift) && isReading.get(after + shift)) {
+                    double rise = values[after + shift] - values[before + shift];
+                    values[row] += values[row + shift] - values[before + shift] - rise * (row - before) / (after - before);
+                    break;
+                }
+            }
+        }
+    }
+
     private void iterate(int marginRowCount, int[] lags) {
         // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
         double contraction = Math.min(3.0 * missingRows.length / values.length, 0.7);
         int differenceCount = chooseDifferenceCount();
         int headRowCount = lags[lags.length - 1] + differenceCount;
         int iteration = 0;
-        for (double bias = 1; bias > BIAS_TOLERANCE; bias *= contraction) {
+        double deviation = 0;
+        for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
             // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates them.
             if (missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount) {
                 Doubles.reverse(values);
                 createReversed().fitAndDraw(lags, differenceCount, iteration++);
                 Doubles.reverse(values);
             }
-            fitAndDraw(lags, differenceCount, iteration++);
+            double nextDeviation = fitAndDraw(lags, differenceCount, iteration++);
+            // Under a strong season, the line's error is many times the deviation, which then keeps falling.
+            bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
+            deviation = nextDeviation;
         }
     }
 
@@ -111,10 +144,13 @@ final class ConditionalDraw {
         return new ConditionalDraw(values, rows, reversedSeeds);
     }
 
-    private void fitAndDraw(int[] lags, int differenceCount, int iteration) {
+    /** Returns the deviation of the model's residuals. */
+    private double fitAndDraw(int[] lags, int differenceCount, int iteration) {
         double[] differences = computeDifferences(differenceCount);
         double center = subtractMean(differences);
-        drawOnce(Autoregression.fit(differences, lags).integrate(differenceCount, center), iteration);
+        Autoregression model = Autoregression.fit(differences, lags).integrate(differenceCount, center);
+        drawOnce(model, iteration);
+        return model.deviation();
     }
 
     private int chooseDifferenceCount() {

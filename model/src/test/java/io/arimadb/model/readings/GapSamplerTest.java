@@ -148,6 +148,16 @@ class GapSamplerTest {
     }
 
     @Test
+    void aStrongSeasonLeavesNoErrorOfTheStraightLine() {
+        double[] values = Process.SEASONAL.generateValues(ROW_COUNT, 1);
+        Arrays.setAll(values, row -> values[row] + 500 * (row * 7 % 12));
+
+        FittedModel model = Process.SEASONAL.fitModel(values, row -> row % 10 == 3 && row > 100, 0);
+
+        assertThat(model.getResidualVariance()).isCloseTo(1, within(0.04));
+    }
+
+    @Test
     void statisticsCountOnlyTheReadings() {
         double[] values = Process.NEGATIVE_AR.generateValues(ROW_COUNT, 1);
 
