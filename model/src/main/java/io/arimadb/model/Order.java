@@ -92,16 +92,6 @@ public record Order(List<Factor> factors) {
         return orders.getFirst();
     }
 
-    /** Returns the distinct periods above 1, ascending. */
-    public List<Integer> listSeasonalPeriods() {
-        return factors.stream()
-                .map(Factor::period)
-                .filter(period -> period > 1)
-                .distinct()
-                .sorted()
-                .toList();
-    }
-
     public boolean isSeasonal() {
         return factors.size() > 1;
     }

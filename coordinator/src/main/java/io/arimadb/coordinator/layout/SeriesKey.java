@@ -6,9 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.storage.KeyRange;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * equal keys with a gap policy select the same values.
  *
  * @param onGap null for the default, which {@link #resolveFor} chooses
- * @param seasonalPeriods the seasons that drawn values reproduce, which {@link #resolveFor} takes from an order
+ * @param seasons those that drawn values reproduce, which {@link #resolveFor} takes from an order
  */
 public record SeriesKey(
         String tableName,
@@ -24,11 +24,11 @@ public record SeriesKey(
         KeyRange keyRange,
         OnDuplicate onDuplicate,
         @Nullable OnGap onGap,
-        List<Integer> seasonalPeriods) {
+        Seasons seasons) {
 
     public SeriesKey(
             String tableName, String valueColumn, KeyRange keyRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
-        this(tableName, valueColumn, keyRange, onDuplicate, onGap, List.of());
+        this(tableName, valueColumn, keyRange, onDuplicate, onGap, Seasons.NONE);
     }
 
     /** Names a whole column with the default options. */
@@ -39,8 +39,8 @@ public record SeriesKey(
     /** Returns the series that {@code order} is fitted on. */
     public SeriesKey resolveFor(Order order) {
         OnGap policy = requireNonNullElse(onGap, OnGap.DRAW);
-        List<Integer> periods = policy == OnGap.DRAW ? order.listSeasonalPeriods() : List.of();
-        return new SeriesKey(tableName, valueColumn, keyRange, onDuplicate, policy, periods);
+        Seasons drawnSeasons = policy == OnGap.DRAW ? Seasons.of(order) : Seasons.NONE;
+        return new SeriesKey(tableName, valueColumn, keyRange, onDuplicate, policy, drawnSeasons);
     }
 
     public SeriesKey withOnGap(OnGap policy) {
@@ -54,12 +54,12 @@ public record SeriesKey(
                 new KeyRange(keyRange.firstKey(), lastKey),
                 onDuplicate,
                 onGap,
-                seasonalPeriods);
+                seasons);
     }
 
     /** The gap policy must be resolved. */
     public RowOptions toRowOptions() {
         return new RowOptions(
-                keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasonalPeriods);
+                keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasons);
     }
 }

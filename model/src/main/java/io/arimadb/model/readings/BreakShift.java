@@ -26,9 +26,6 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     /** A difference between the two sides' means below 10 standard deviations could be that of a stationary series. */
     private static final double MIN_SQUARED_JUMP = 100;
 
-    /** The limit for the variance of that difference over the phases, relative to that of the seasonal differences. */
-    private static final double MIN_SQUARED_SEASONAL_JUMP = 2;
-
     private static final int MIN_DEGREES_OF_FREEDOM = 6;
 
     /** One break, with the shift that joins its two sides as they are stored. */
@@ -93,8 +90,7 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         if (jumps.count() == 0) {
             return new Break(new BreakShift(lastKey, Doubles.asList(new double[levels.length]), 0), nextKey);
         }
-        boolean changesSeason = mismatches.populationVariance()
-                > MIN_SQUARED_SEASONAL_JUMP * poolVariances(slopes) * levels.length * levels.length;
+        boolean changesSeason = fill.seasons().isDifferenced();
         boolean changesLevel = slope != 0 || jumps.mean() * jumps.mean() > MIN_SQUARED_JUMP * variance;
         double meanLevel = changesLevel || changesSeason ? mismatches.mean() : 0;
         Arrays.setAll(levels, phase -> changesSeason && Double.isFinite(levels[phase]) ? levels[phase] : meanLevel);

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * How a view fills gaps with rows. A filled row takes the key of the reading that ends its gap, and so belongs to that
  * reading's chunk.
  *
- * @param periods the seasons, ascending; a shortened gap keeps the phase of the last
+ * @param seasons a shortened gap keeps the phase of the longest
  * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap is shortened
  */
-public record GapFill(Kind kind, List<Integer> periods, int maxGapLength) {
-    public static final GapFill NONE = new GapFill(Kind.NONE, List.of(), 0);
-    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, List.of(), 0);
-    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, List.of(), 0);
+public record GapFill(Kind kind, Seasons seasons, int maxGapLength) {
+    public static final GapFill NONE = new GapFill(Kind.NONE, Seasons.NONE, 0);
+    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, Seasons.NONE, 0);
+    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, Seasons.NONE, 0);
 
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
@@ -45,14 +45,14 @@ public record GapFill(Kind kind, List<Integer> periods, int maxGapLength) {
     }
 
     public static GapFill createMarking(int period) {
-        return new GapFill(Kind.MARK, List.of(period), 0);
+        return new GapFill(Kind.MARK, new Seasons(List.of(period), false), 0);
     }
 
     /** A single gap fills at most a quarter of a short series. The limit changes only when {@code readingCount} doubles. */
-    static GapFill createDrawing(List<Integer> periods, long readingCount) {
+    static GapFill createDrawing(Seasons seasons, long readingCount) {
         int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
         // A break has at least two seasons, so that its sides can be compared at equal phases.
-        return new GapFill(Kind.DRAW, periods, periods.isEmpty() ? limit : Math.max(limit, 8 * periods.getLast()));
+        return new GapFill(Kind.DRAW, seasons, seasons.periods().isEmpty() ? limit : Math.max(limit, 8 * seasons.periods().getLast()));
     }
 
     /** Returns the least number of rows for a break. */
@@ -62,7 +62,7 @@ public record GapFill(Kind kind, List<Integer> periods, int maxGapLength) {
 
     /** Returns the longest season, or 1. */
     public int getPeriod() {
-        return periods.isEmpty() ? 1 : periods.getLast();
+        return seasons.periods().isEmpty() ? 1 : seasons.periods().getLast();
     }
 
     public boolean isBreak(long missingCount) {

@@ -61,8 +61,8 @@ public final class GapSampler {
     public GapSampler(TimeGrid grid, GapFill fill) {
         this.grid = grid;
         this.fill = fill;
-        lags = listLags(fill.periods(), SHORT_LAG_COUNT);
-        denseLags = listLags(fill.periods(), DENSE_SHORT_LAG_COUNT);
+        lags = listLags(fill.seasons().periods(), SHORT_LAG_COUNT);
+        denseLags = listLags(fill.seasons().periods(), DENSE_SHORT_LAG_COUNT);
         marginReadingCount = Math.max(MIN_MARGIN_READING_COUNT, IntMath.ceilingPowerOfTwo(lags[lags.length - 1]));
         windowLength = MARGINS_PER_WINDOW * marginReadingCount;
     }

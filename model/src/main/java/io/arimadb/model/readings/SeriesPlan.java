@@ -53,7 +53,7 @@ public record SeriesPlan(
         GapFill fill = switch (onGap) {
             case INTERPOLATE -> GapFill.INTERPOLATE;
             case BRIDGE -> GapFill.BRIDGE;
-            case DRAW -> GapFill.createDrawing(options.seasonalPeriods(), rows.keyCount());
+            case DRAW -> GapFill.createDrawing(options.seasons(), rows.keyCount());
             default -> GapFill.NONE;
         };
         GridStatistics statistics = scanner.apply(grid, fill);
@@ -65,7 +65,7 @@ public record SeriesPlan(
             return new SeriesPlan(grid, statistics, onGap, fill, columns, warning);
         }
         String advice = "narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing";
-        if (onGap == OnGap.INTERPOLATE || !fill.periods().isEmpty()) {
+        if (onGap == OnGap.INTERPOLATE || !fill.seasons().periods().isEmpty()) {
             throw createException(warning + "; at most half of a series can be filled, so " + advice);
         }
         return new SeriesPlan(

@@ -9,7 +9,6 @@ import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Estimator;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -58,7 +57,7 @@ class GapSamplerTest {
                     .mapToDouble(_ -> random.nextGaussian())
                     .toArray();
             double[] values = new double[rowCount];
-            for (int period : getOrder().listSeasonalPeriods()) {
+            for (int period : Seasons.of(getOrder()).periods()) {
                 for (int row = rowCount - 1; row >= period; row--) {
                     noise[row] -= 0.6 * noise[row - period];
                 }
@@ -82,7 +81,7 @@ class GapSamplerTest {
                     values.length,
                     row -> values[row],
                     isMissing,
-                    getOrder().listSeasonalPeriods());
+                    Seasons.of(getOrder()));
             return series.plan()
                     .adjustRowCount(Estimator.fitSequential(
                             MemorySegment.ofArray(series.values()),
@@ -172,7 +171,7 @@ class GapSamplerTest {
     @ParameterizedTest
     @CsvSource({"0, 0, 500", "7.5, 0, 500", "3, 0.25, 500", "1e300, 1e295, 500", "10, 10, 9"})
     void straightLinesStayStraight(double level, double slope, int rowCount) {
-        double[] values = createSeries(0, rowCount, row -> level + slope * row, row -> row % 7 == 3, List.of())
+        double[] values = createSeries(0, rowCount, row -> level + slope * row, row -> row % 7 == 3, Seasons.NONE)
                 .values();
 
         assertThat(values)
@@ -188,9 +187,9 @@ class GapSamplerTest {
         double[] values = Process.ARIMA.generateValues(40_000, 1);
         IntPredicate isMissing = row -> row % 50 == 7;
 
-        double[] before = createSeries(0, 40_000, row -> values[row], isMissing, List.of())
+        double[] before = createSeries(0, 40_000, row -> values[row], isMissing, Seasons.NONE)
                 .values();
-        double[] after = createSeries(0, 40_000, row -> values[row] + (row == 18_000 ? 5 : 0), isMissing, List.of())
+        double[] after = createSeries(0, 40_000, row -> values[row] + (row == 18_000 ? 5 : 0), isMissing, Seasons.NONE)
                 .values();
 
         assertThat(IntStream.range(0, 40_000).filter(row -> before[row] != after[row]))
@@ -217,12 +216,12 @@ class GapSamplerTest {
     }
 
     private static Readings.Series createSeries(
-            long firstKey, int rowCount, IntToDoubleFunction values, IntPredicate isMissing, List<Integer> periods) {
+            long firstKey, int rowCount, IntToDoubleFunction values, IntPredicate isMissing, Seasons seasons) {
         int[] rows = IntStream.range(0, rowCount).filter(isMissing.negate()).toArray();
         return new Readings(
                         Arrays.stream(rows).mapToLong(row -> firstKey + row).toArray(),
                         Arrays.stream(rows).mapToDouble(values).toArray(),
                         rows.length)
-                .toSeries(new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, periods), Long::toString);
+                .toSeries(new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, seasons), Long::toString);
     }
 }

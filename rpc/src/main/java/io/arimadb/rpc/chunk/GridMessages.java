@@ -6,6 +6,7 @@ import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.GridStatistics;
 import io.arimadb.model.readings.Schedule;
+import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.SpacingRuns;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.proto.BreakShiftMessage;
@@ -46,7 +47,7 @@ public final class GridMessages {
                 .setGrid(toMessage(selection.grid()))
                 .setFill(GapFillMessage.newBuilder()
                         .setKind(fill.kind().name())
-                        .addAllPeriods(fill.periods())
+                        .addAllPeriods(fill.seasons().periods()).setIsDifferenced(fill.seasons().isDifferenced())
                         .setMaxGapLength(fill.maxGapLength()));
         Optional.ofNullable(selection.previousKey()).ifPresent(placement::setPreviousKey);
         Optional.ofNullable(selection.nextKey()).ifPresent(placement::setNextKey);
@@ -118,7 +119,7 @@ public final class GridMessages {
 
     public static GapFill toFill(GridPlacement placement) {
         GapFillMessage fill = placement.getFill();
-        return new GapFill(GapFill.Kind.valueOf(fill.getKind()), fill.getPeriodsList(), fill.getMaxGapLength());
+        return new GapFill(GapFill.Kind.valueOf(fill.getKind()), new Seasons(fill.getPeriodsList(), fill.getIsDifferenced()), fill.getMaxGapLength());
     }
 
     public static GridStatistics toStatistics(GridStatisticsMessage message) {

@@ -8,8 +8,8 @@ import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.RowOptions;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +44,9 @@ record SearchSpec(String orders, long firstKey, @Nullable OnGap onGap, boolean s
     /** Throws {@code INVALID_SERIES} where the fit of {@code order} must fail. */
     Readings.Series selectSeries(Rows rows, Order order) {
         OnGap resolved = requireNonNullElse(onGap, OnGap.DRAW);
-        List<Integer> periods = resolved == OnGap.DRAW ? order.listSeasonalPeriods() : List.of();
+        Seasons seasons = resolved == OnGap.DRAW ? Seasons.of(order) : Seasons.NONE;
         return rows.toReadings(firstKey)
                 .toSeries(
-                        new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved, periods), Long::toString);
+                        new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved, seasons), Long::toString);
     }
 }

@@ -10,6 +10,7 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.testing.ProcessCluster;
 import java.lang.foreign.MemorySegment;
@@ -47,10 +48,10 @@ class DrawnReadingsTest {
 
     private static void assertSequentialFits(SearchSession session, Readings readings, int chunkRows)
             throws SQLException {
-        for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,0,0)[12]", "include_mean => true")) {
+        for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,1,0)[12]", "include_mean => true")) {
             Order order = Order.parse(fit.model());
             Readings.Series series = readings.toSeries(
-                    new RowOptions(0, ROW_COUNT, OnDuplicate.ERROR, OnGap.DRAW, order.listSeasonalPeriods()),
+                    new RowOptions(0, ROW_COUNT, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
                     Long::toString);
             FittedModel expected = series.plan()
                     .adjustRowCount(Estimator.fitSequential(
