@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.Seasons;
 import io.arimadb.storage.KeyRange;
 import org.jspecify.annotations.Nullable;
 
@@ -49,17 +49,11 @@ public record SeriesKey(
 
     public SeriesKey withLastKey(long lastKey) {
         return new SeriesKey(
-                tableName,
-                valueColumn,
-                new KeyRange(keyRange.firstKey(), lastKey),
-                onDuplicate,
-                onGap,
-                seasons);
+                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, seasons);
     }
 
     /** The gap policy must be resolved. */
     public RowOptions toRowOptions() {
-        return new RowOptions(
-                keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasons);
+        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasons);
     }
 }

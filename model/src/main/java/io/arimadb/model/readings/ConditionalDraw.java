@@ -80,10 +80,12 @@ final class ConditionalDraw {
         if (period > 1) {
             draw.addSeasonalShape(period);
         }
-        draw.iterate(marginRowCount, Arrays.stream(lags)
-                .limit(1 + readingCount / READINGS_PER_LAG)
-                .filter(lag -> lag <= readingCount / 3)
-                .toArray());
+        draw.iterate(
+                marginRowCount,
+                Arrays.stream(lags)
+                        .limit(1 + readingCount / READINGS_PER_LAG)
+                        .filter(lag -> lag <= readingCount / 3)
+                        .toArray());
         for (int row : draw.missingRows) {
             double value = scaled[row] / scale + lines[0];
             lines[row] = Double.isFinite(value) ? value : lines[row];
@@ -104,9 +106,13 @@ final class ConditionalDraw {
             int after = isReading.nextSetBit(row);
             for (int attempt = 2; attempt <= 2 * MAX_SHAPE_SEASON_COUNT + 1; attempt++) {
                 int shift = attempt / 2 * (attempt % 2 == 0 ? -period : period);
-                if (before + shift >= 0 && isReading.get(before + shift) && isReading.get(row + shift) && isReading.get(after + shift)) {
+                if (before + shift >= 0
+                        && isReading.get(before + shift)
+                        && isReading.get(row + shift)
+                        && isReading.get(after + shift)) {
                     double rise = values[after + shift] - values[before + shift];
-                    values[row] += values[row + shift] - values[before + shift] - rise * (row - before) / (after - before);
+                    values[row] +=
+                            values[row + shift] - values[before + shift] - rise * (row - before) / (after - before);
                     break;
                 }
             }
@@ -121,7 +127,8 @@ final class ConditionalDraw {
         int iteration = 0;
         double deviation = 0;
         for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
-            // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates them.
+            // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates
+            // them.
             if (missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount) {
                 Doubles.reverse(values);
                 createReversed().fitAndDraw(lags, differenceCount, iteration++);

@@ -52,7 +52,12 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength) {
     static GapFill createDrawing(Seasons seasons, long readingCount) {
         int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
         // A break has at least two seasons, so that its sides can be compared at equal phases.
-        return new GapFill(Kind.DRAW, seasons, seasons.periods().isEmpty() ? limit : Math.max(limit, 8 * seasons.periods().getLast()));
+        return new GapFill(
+                Kind.DRAW,
+                seasons,
+                seasons.periods().isEmpty()
+                        ? limit
+                        : Math.max(limit, 8 * seasons.periods().getLast()));
     }
 
     /** Returns the least number of rows for a break. */

@@ -192,7 +192,12 @@ public final class GapSampler {
         }
         boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (readingRows[last] - readingRows[first]);
         double[] values = ConditionalDraw.drawValues(
-                lines.rows, readingRows[first], readingRows[last] + 1, firstRow - readingRows[first], isDense ? denseLags : lags, fill.getPeriod());
+                lines.rows,
+                readingRows[first],
+                readingRows[last] + 1,
+                firstRow - readingRows[first],
+                isDense ? denseLags : lags,
+                fill.getPeriod());
         return Arrays.copyOfRange(values, firstRow - readingRows[first], endRow - readingRows[first]);
     }
 

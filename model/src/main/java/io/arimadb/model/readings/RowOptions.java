@@ -1,13 +1,11 @@
 package io.arimadb.model.readings;
 
-
 /**
  * How a table's rows become a series. Both key bounds are inclusive.
  *
  * @param seasons for {@link OnGap#DRAW}
  */
-public record RowOptions(
-        long firstKey, long lastKey, OnDuplicate onDuplicate, OnGap onGap, Seasons seasons) {
+public record RowOptions(long firstKey, long lastKey, OnDuplicate onDuplicate, OnGap onGap, Seasons seasons) {
     public RowOptions(long firstKey, long lastKey, OnDuplicate onDuplicate, OnGap onGap) {
         this(firstKey, lastKey, onDuplicate, onGap, Seasons.NONE);
     }

@@ -19,6 +19,7 @@ public record Seasons(List<Integer> periods, boolean isDifferenced) {
                 .distinct()
                 .sorted()
                 .toList();
-        return new Seasons(periods, !periods.isEmpty() && order.listDifferencePeriods().contains(periods.getLast()));
+        return new Seasons(
+                periods, !periods.isEmpty() && order.listDifferencePeriods().contains(periods.getLast()));
     }
 }

@@ -76,12 +76,8 @@ class GapSamplerTest {
 
         /** The draws depend on the keys, so independent trials need a different {@code firstKey}. */
         FittedModel fitModel(double[] values, IntPredicate isMissing, long firstKey) {
-            Readings.Series series = createSeries(
-                    firstKey,
-                    values.length,
-                    row -> values[row],
-                    isMissing,
-                    Seasons.of(getOrder()));
+            Readings.Series series =
+                    createSeries(firstKey, values.length, row -> values[row], isMissing, Seasons.of(getOrder()));
             return series.plan()
                     .adjustRowCount(Estimator.fitSequential(
                             MemorySegment.ofArray(series.values()),

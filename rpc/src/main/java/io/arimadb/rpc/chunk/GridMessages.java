@@ -47,7 +47,8 @@ public final class GridMessages {
                 .setGrid(toMessage(selection.grid()))
                 .setFill(GapFillMessage.newBuilder()
                         .setKind(fill.kind().name())
-                        .addAllPeriods(fill.seasons().periods()).setIsDifferenced(fill.seasons().isDifferenced())
+                        .addAllPeriods(fill.seasons().periods())
+                        .setIsDifferenced(fill.seasons().isDifferenced())
                         .setMaxGapLength(fill.maxGapLength()));
         Optional.ofNullable(selection.previousKey()).ifPresent(placement::setPreviousKey);
         Optional.ofNullable(selection.nextKey()).ifPresent(placement::setNextKey);
@@ -119,7 +120,10 @@ public final class GridMessages {
 
     public static GapFill toFill(GridPlacement placement) {
         GapFillMessage fill = placement.getFill();
-        return new GapFill(GapFill.Kind.valueOf(fill.getKind()), new Seasons(fill.getPeriodsList(), fill.getIsDifferenced()), fill.getMaxGapLength());
+        return new GapFill(
+                GapFill.Kind.valueOf(fill.getKind()),
+                new Seasons(fill.getPeriodsList(), fill.getIsDifferenced()),
+                fill.getMaxGapLength());
     }
 
     public static GridStatistics toStatistics(GridStatisticsMessage message) {

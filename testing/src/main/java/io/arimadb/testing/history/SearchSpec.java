@@ -8,8 +8,8 @@ import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.Seasons;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,8 +10,8 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.readings.Seasons;
 import io.arimadb.testing.ProcessCluster;
 import java.lang.foreign.MemorySegment;
 import java.sql.SQLException;
@@ -51,8 +51,7 @@ class DrawnReadingsTest {
         for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,1,0)[12]", "include_mean => true")) {
             Order order = Order.parse(fit.model());
             Readings.Series series = readings.toSeries(
-                    new RowOptions(0, ROW_COUNT, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
-                    Long::toString);
+                    new RowOptions(0, ROW_COUNT, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)), Long::toString);
             FittedModel expected = series.plan()
                     .adjustRowCount(Estimator.fitSequential(
                             MemorySegment.ofArray(series.values()),

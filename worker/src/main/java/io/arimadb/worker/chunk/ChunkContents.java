@@ -87,11 +87,13 @@ final class ChunkContents implements AutoCloseable {
         boolean keepsAllRows = statistics.duplicates().count() == 0
                 && options.getRange().getFirstKey() <= statistics.firstKey()
                 && options.getRange().getLastKey() >= statistics.last().key();
-        Readings.Selection selection = keepsAllRows ? new Readings.Selection(toReadings(), statistics) : toReadings()
-                .select(
-                        options.getRange().getFirstKey(),
-                        options.getRange().getLastKey(),
-                        OnDuplicate.valueOf(options.getOnDuplicate()));
+        Readings.Selection selection = keepsAllRows
+                ? new Readings.Selection(toReadings(), statistics)
+                : toReadings()
+                        .select(
+                                options.getRange().getFirstKey(),
+                                options.getRange().getLastKey(),
+                                OnDuplicate.valueOf(options.getOnDuplicate()));
         Readings rows = options.hasPlacement() ? placeOnGrid(selection.readings(), options) : selection.readings();
         return fromReadings(pool, rows, selection.statistics());
     }

@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.util.concurrent.Striped;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.model.readings.OnDuplicate;
@@ -9,9 +10,6 @@ import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.storage.GridSorter.FullGrid;
-import com.google.common.util.concurrent.Striped;
-import java.util.concurrent.locks.Lock;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,10 +19,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's cache of chunks and of the views derived from them. Over budget, the least recently used move to disk and

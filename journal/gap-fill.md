@@ -1,0 +1,74 @@
+# Filling missing readings
+
+## Problem
+
+The summary and the passes need consecutive values. In 0.2.0 a gap got a straight line, shortened if it was long. A line is
+too smooth: with 1% missing an MA coefficient of 0.427 became 0.391, and 0.173 with 10%. A shortened line also multiplies a
+drift: one hole of 1,000 in 10,000 rows turned -0.5 into +0.35, and a variance of 1 into 3.6. The
+[earlier study](time-grid.md) judged by forecast error, which hides a bias of many standard errors.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Skip the residuals in the kernel | Exact, but the recurrence becomes time-varying, and the summary no longer applies. Not built |
+| The conditional mean under a local autoregression | In a prototype, ARIMA(2,1,1) with 10% missing was off by 0.091; the line by 0.257 |
+| A draw from that conditional distribution | 0.001 in the prototype. It has the series' autocovariance, so it serves every order. Chosen |
+
+A cell gives the largest mean coefficient error, in standard errors of the complete series' fit, and the variance ratio.
+Each series has 10,000 rows; means are of 8 seeds. The line's figures follow the slash.
+
+| Series | 1% | 10% | 10% in runs of 48 | Hole of 10% | Hole of 50% |
+|---|---|---|---|---|---|
+| ARIMA(2,1,1) | 0.1, 1.00 / 2.1, 1.03 | 0.3, 1.00 / 15, 1.23 | 0.3, 1.00 / 0.6, 1.01 | 0.2, 1.00 / 0.3, 1.00 | 0.1, 0.99 / 1.0, 1.00 |
+| White noise | 0.0, 1.00 / 1.1, 1.00 | 0.3, 1.00 / 10, 1.04 | 0.3, 1.00 / 1.9, 1.02 | 0.1, 1.00 / 0.3, 1.00 | 0.4, 0.99 / 0.7, 1.00 |
+| (0,1,1) with drift | 0.1, 1.00 / 0.6, 1.00 | 0.2, 1.00 / 6.3, 1.01 | 0.3, 1.00 / 42, 1.46 | 0.2, 1.00 / 97, 3.6 | 0.2, 0.99 / 194, 28 |
+| (0,2,1) | 0.1, 1.00 / 0.5, 1.00 | 0.1, 1.00 / 4.2, 1.00 | 0.3, 1.00 / 54, 59 | 0.2, 1.00 / 51, 371 | 0.1, 0.99 / 56, 2949 |
+| vic_elec, (2,1,1) | 0.0, 1.00 / 0.1, 1.01 | 0.1, 1.00 / 1.5, 1.04 | 0.3, 0.98 / 0.4, 0.99 | 0.3, 1.01 / 0.4, 1.01 | 2.6, 1.01 / 3.0, 1.02 |
+| Airline model, period 12 | 0.1, 1.00 / 18, 2.1 | 0.1, 1.00 / 36, 10 | 0.2, 1.00 / 67, 11 | 0.2, 1.01 / 79, 6.1 | 0.5, 0.99 / 105, 29 |
+
+## The draw
+
+Least squares on complete tuples, as in the prototype, has no tuple when every tenth reading is missing. So fitting and
+drawing alternate, from the line. These steps followed from measurements:
+
+| Change | Before | After |
+|---|---|---|
+| 32 lags instead of 16 where over 3% is missing | MA of -0.95 with a hole of 1,000: 2.9 standard errors | 0.8 |
+| The first rows are drawn in reversed time. I first applied the forward weights backwards, which gives a drift the wrong sign | Drift, 100 rows: variance ratio 1.105 | Within 2% |
+| Iterate while the residual deviation falls, not a fixed number of times | Cumulative vic_elec without every tenth: 4.7 | 1.9 |
+| A seasonal line starts with a nearby season's shape. More iterations did not help: the line's errors recur every 60 rows, and the model had learned them | Airline model, 100,000 rows without every tenth: 45, variance ratio 4.1 | 0.5, 1.00 |
+| One residual for each row, and the precision matrix from the weights' autocorrelation, with reversal only at a series' start (together) | 1,780 ns a row with 10% missing | 250 |
+
+I expected a window that spans two feeders to need a local variance. But least squares depends only on the pooled
+autocovariance, which a pooled draw keeps, so none was built.
+
+## Breaks
+
+Drawing a long hole in full would let one window's model outweigh the readings, and any shorter fill carries a trend's jump.
+So a break gets few rows, and all earlier readings are shifted to meet the later ones. The last readings keep their values,
+which forecasts need. A shift would damage the mean of a stationary series, so it needs a jump of 10 local standard deviations.
+Choosing by the order's `d` would be exact, but would split a search's shared passes even without gaps.
+
+A seasonal order has its own series anyway. A threshold for its shape missed the airline model at period 48 (9.4 standard
+errors with half missing), and would fire on a persistent stationary season. Shifting exactly when the order has a seasonal
+difference gave 2.3.
+
+## Distribution
+
+A worker draws the windows inside its chunk. The coordinator reads 4,608 readings on each side of a chunk boundary, draws the
+windows there, and puts their values into the view. Views name every cache entry, so a neighbor's write needs no invalidation.
+Sending the neighbor's readings instead would have put 70 KB into every request.
+
+## What misses the goals
+
+- Cost. 16 million rows, 12 orders, two workers, on a machine with a load average near 50; medians of four: a cold search took
+  1.68 s with 1% missing against 0.63 s, and a warm one 0.38 s against 0.23 s. The goal was a factor of 1.5. In a profile the
+  draws were a fifth of the worker's samples. The rest decodes, scans and copies a chunk to derive its view, as the line did.
+- The bias does not shrink with the length, since a window's size is fixed, whereas standard errors do. At 100,000 rows (3
+  seeds), an MA root of 0.95 or a seasonal one of 0.85 with 10% missing in runs of 900 was off by 2.2 to 2.4.
+- 100,000 rows of merged feeders were off by 2.6 to 4.3 with runs or every tenth missing, and a hole lowered the variance by 13%.
+  A few jumps between feeders dominate that sum of squares, and a gap can hide one.
+- The double seasonal model of vic_elec had a variance ratio of 1.05 with a hole of three weeks, and 1.12 with half missing.
+- On all of vic_elec, (2,1,1) with runs of 900 had very different coefficients at an unchanged variance, probably those of
+  another local minimum.
