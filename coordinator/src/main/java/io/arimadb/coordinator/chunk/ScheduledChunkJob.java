@@ -160,7 +160,10 @@ final class ScheduledChunkJob implements Job {
         @Override
         public void acceptResult(ProcessChunksResponse response, long elapsedNanos) {
             job.acceptResponse(response);
-            response.getMissingIndexesList().forEach(index -> placement.removeHolder(chunks.get(index), getWorkerId()));
+            // A duplicate of another pass's reply can name any index.
+            response.getMissingIndexesList().stream()
+                    .filter(assignment.indexes()::contains)
+                    .forEach(index -> placement.removeHolder(chunks.get(index), getWorkerId()));
             if (response.getMissingIndexesCount() > 0) {
                 countRetries();
             }
