@@ -3,11 +3,13 @@ package io.arimadb.coordinator.catalog;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.Tombstone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +78,11 @@ class DeletionTest {
                     .allMatch(tombstone -> table.getBlocks().stream()
                             .anyMatch(block -> tombstone.range().overlaps(block.keyRange())
                                     && tombstone.commitOrder().isAfter(block.commitOrder())));
+            List<KeyRange> ranges = Lists.transform(table.tombstones().asList(), Tombstone::range);
+            for (int index = 1; index < ranges.size(); index++) {
+                assertThat(ranges.get(index).firstKey())
+                        .isGreaterThan(ranges.get(index - 1).lastKey());
+            }
         }
     }
 }

@@ -2,12 +2,12 @@ package io.arimadb.coordinator.catalog;
 
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -148,10 +148,12 @@ class ManifestHistoryTest {
                         random.nextBoolean() ? replaceRanges(transactionId, base) : replaceBlocks(transactionId, base));
             } else {
                 CatalogCommand commit = compactionCommits.remove(random.nextInt(compactionCommits.size()));
-                boolean isOpen = catalog.read()
-                        .isTransactionOpen(commit.getReplaceBlocks().getTransactionId());
-                assertThat(catchThrowable(() -> catalog.execute(commit)) == null)
-                        .isEqualTo(isOpen);
+                if (catalog.read().isTransactionOpen(commit.getReplaceBlocks().getTransactionId())) {
+                    catalog.execute(commit);
+                } else {
+                    CatalogFixture.assertRefused(
+                            ErrorCode.SERIALIZATION_FAILURE, "no longer open", () -> catalog.execute(commit));
+                }
             }
         }
 
@@ -195,7 +197,8 @@ class ManifestHistoryTest {
             return blocks.stream()
                     .flatMap(block -> rowsByBlock.get(block.id()).stream()
                             .filter(row -> !table.tombstones()
-                                    .deletesAll(new KeyRange(row.key(), row.key()), block.commitOrder())))
+                                    .getDeletedKeys(block.keyRange(), block.commitOrder())
+                                    .contains(row.key())))
                     .toList();
         }
     }
