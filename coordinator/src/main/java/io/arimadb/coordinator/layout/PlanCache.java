@@ -2,7 +2,9 @@ package io.arimadb.coordinator.layout;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.arimadb.common.Blocking;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BlockLayout;
@@ -20,7 +22,7 @@ import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each table's latest plan, so that after a write only the changed intervals are counted again. Thread-safe. */
@@ -31,6 +33,9 @@ public final class PlanCache {
     private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
     private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
     private static final int PAGES_PER_BLOCK = 1024;
+
+    /** The last replica that is tried may be stalled. After its timeout, a retry finds those that have returned. */
+    private static final Duration TIMEOUT_PER_HEDGE_SECOND = Duration.ofSeconds(30);
 
     private final ChunkCluster cluster;
     private final LoadingCache<Key, Entry> entries = Caffeine.newBuilder()
@@ -54,8 +59,11 @@ public final class PlanCache {
         }
         Key key = new Key(snapshot.id(), chunkRows);
         Entry entry = entries.get(key);
-        Blocking.acquire(entry.lock, 1);
+        // A queue of futures instead of a lock, since the simulation must see every wait.
+        SettableFuture<Boolean> update = SettableFuture.create();
+        ListenableFuture<Boolean> previousUpdate = entry.lastUpdate.getAndSet(update);
         try {
+            cluster.getScheduler().await(Futures.nonCancellationPropagating(previousUpdate));
             KeyRangeSet changedKeys =
                     entry.snapshot == null ? KeyRangeSet.ALL : snapshot.getRangesThatDiffer(entry.snapshot);
             if (!changedKeys.isEmpty()) {
@@ -70,7 +78,7 @@ public final class PlanCache {
             entry.snapshot = snapshot;
             return entry.plan;
         } finally {
-            entry.lock.release();
+            update.setFuture(previousUpdate);
         }
     }
 
@@ -95,7 +103,12 @@ public final class PlanCache {
                             .mapToLong(BlockRun::getSequencesCount)
                             .sum();
             Duration hedgeDelay = MINIMUM_HEDGE_DELAY.plus(HEDGE_DELAY_PER_PAGE.multipliedBy(pageCount));
-            return cluster.client().callAny(source.getWorkerIdsList(), hedgeDelay, stub -> stub.countKeys(request));
+            Duration timeout = TIMEOUT_PER_HEDGE_SECOND.multipliedBy(1 + hedgeDelay.toSeconds());
+            return cluster.client()
+                    .callAny(
+                            source.getWorkerIdsList(),
+                            hedgeDelay,
+                            stub -> stub.withDeadlineAfter(timeout).countKeys(request));
         });
         long[] rowCounts = new long[intervals.size()];
         for (CountKeysResponse response : responses) {
@@ -109,7 +122,8 @@ public final class PlanCache {
     private record Key(long tableId, int chunkRows) {}
 
     private static final class Entry {
-        final Semaphore lock = new Semaphore(1, true);
+        final AtomicReference<ListenableFuture<Boolean>> lastUpdate =
+                new AtomicReference<>(Futures.immediateFuture(true));
 
         @Nullable
         TableSnapshot snapshot;

@@ -36,7 +36,8 @@ record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirector
         try {
             catalog.executeAsLeader(epoch, body.apply(transactionId));
         } catch (RuntimeException e) {
-            LoggedTransactions.abortInBackground(catalog, transactionId);
+            LoggedTransactions.abortInBackground(
+                    catalog, transactionId, getScheduler().getExecutor());
             throw e;
         }
     }

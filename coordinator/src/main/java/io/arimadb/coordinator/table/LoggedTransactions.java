@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,12 @@ public final class LoggedTransactions {
 
     /** Retries for as long as an outage lasts, since nothing else would close the transaction. */
     public static void abortInBackground(Catalog catalog, long transactionId) {
-        Thread.startVirtualThread(() -> {
+        abortInBackground(catalog, transactionId, Thread::startVirtualThread);
+    }
+
+    /** As {@link #abortInBackground(Catalog, long)}, on a thread of {@code executor}. */
+    public static void abortInBackground(Catalog catalog, long transactionId, Executor executor) {
+        executor.execute(() -> {
             while (true) {
                 try {
                     catalog.execute(CatalogCommands.abortTransaction(transactionId));

@@ -7,30 +7,42 @@ import com.google.errorprone.annotations.FormatString;
 import io.arimadb.rpc.scheduler.Clock;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
- * Virtual time and all threads of a simulation, on one real thread.
+ * Virtual time and all threads of a simulation. One thread runs at a time, so the seed alone determines their order.
  *
- * <p>Code that blocks runs further events within its own call until its result arrives. If one of those blocks too, the
- * first resumes only after it, as a thread that was descheduled would.
+ * <p>An event that blocks keeps its thread, and a new thread runs the following events. A later event hands control back
+ * when the result has arrived. An interrupted thread notices its interruption only then.
  */
-final class EventLoop implements Clock, Executor {
+final class EventLoop implements Clock, Executor, AutoCloseable {
     private static final int MAX_THREAD_START_NANOS = 100_000;
-    private static final long TIME_LIMIT_NANOS = Duration.ofHours(1).toNanos();
+    private static final Duration DRIVER_WAIT_TIMEOUT = Duration.ofHours(1);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
     private final Random random;
     private final boolean areTimersLost;
+    private final Thread driverThread = Thread.currentThread();
+    private final Semaphore driverPermit = new Semaphore(0);
+    private final Set<Semaphore> blockedThreadPermits = new LinkedHashSet<>();
+    private BooleanSupplier stopCondition;
+    private Semaphore nextThreadPermit;
+    private boolean isClosed;
     private long nowNanos;
     private long eventCount;
     private long traceDigest;
-    private String firstViolation;
+    private AssertionError firstViolation;
 
     private record Event(long timeNanos, long sequence, Runnable action) {}
 
@@ -60,13 +72,35 @@ final class EventLoop implements Clock, Executor {
     }
 
     @Override
-    public void advanceUntilDone(Future<?> future) {
-        while (!future.isDone()) {
-            if (events.isEmpty() || nowNanos > TIME_LIMIT_NANOS) {
-                check(false, "progress", "a blocking call never returned");
-                throw new IllegalStateException(firstViolation);
-            }
-            runNextEvent();
+    public void advanceUntilDone(ListenableFuture<?> future) {
+        if (future.isDone()) {
+            return;
+        }
+        if (Thread.currentThread().equals(driverThread)) {
+            check(runUntil(future::isDone, DRIVER_WAIT_TIMEOUT), "progress", "a blocking call never returned");
+            throwFirstViolation();
+            return;
+        }
+        if (!isClosed && !Thread.currentThread().isInterrupted()) {
+            Semaphore permit = new Semaphore(0);
+            blockedThreadPermits.add(permit);
+            future.addListener(() -> nextThreadPermit = permit, this);
+            Thread.startVirtualThread(this::runEvents);
+            permit.acquireUninterruptibly();
+            blockedThreadPermits.remove(permit);
+        }
+        if (isClosed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Ends the blocked threads by interrupting them, one at a time. */
+    @Override
+    public void close() {
+        isClosed = true;
+        for (Semaphore permit : List.copyOf(blockedThreadPermits)) {
+            permit.release();
+            driverPermit.acquireUninterruptibly();
         }
     }
 
@@ -83,10 +117,19 @@ final class EventLoop implements Clock, Executor {
     boolean runUntil(BooleanSupplier condition, Duration timeout) {
         long endNanos = nowNanos + timeout.toNanos();
         schedule(timeout.toNanos(), () -> {});
-        while (firstViolation == null && nowNanos < endNanos && !condition.getAsBoolean()) {
-            runNextEvent();
-        }
+        stopCondition = () -> nowNanos >= endNanos || condition.getAsBoolean();
+        Thread.startVirtualThread(this::runEvents);
+        driverPermit.acquireUninterruptibly();
         throwFirstViolation();
+        return condition.getAsBoolean();
+    }
+
+    /** As {@link #runUntil}, for a {@code condition} that is too expensive to evaluate after each event. */
+    boolean pollUntil(BooleanSupplier condition, Duration timeout) {
+        long endNanos = nowNanos + timeout.toNanos();
+        while (nowNanos < endNanos && !condition.getAsBoolean()) {
+            runFor(POLL_INTERVAL);
+        }
         return condition.getAsBoolean();
     }
 
@@ -98,14 +141,14 @@ final class EventLoop implements Clock, Executor {
     @FormatMethod
     void check(boolean condition, String invariant, @FormatString String format, Object... arguments) {
         if (!condition && firstViolation == null) {
-            firstViolation =
-                    "%s violated at %.3f s: %s".formatted(invariant, nowNanos / 1e9, String.format(format, arguments));
+            firstViolation = new AssertionError(
+                    "%s violated at %.3f s: %s".formatted(invariant, nowNanos / 1e9, String.format(format, arguments)));
         }
     }
 
     void throwFirstViolation() {
         if (firstViolation != null) {
-            throw new AssertionError(firstViolation);
+            throw firstViolation;
         }
     }
 
@@ -118,12 +161,21 @@ final class EventLoop implements Clock, Executor {
         return traceDigest;
     }
 
-    private void runNextEvent() {
-        Event event = events.remove();
-        nowNanos = event.timeNanos;
-        addToTrace(nowNanos ^ event.sequence);
-        event.action.run();
-        // Canceling a blocked task interrupts this thread. The task then runs to its end, as if it ignored that.
-        var _ = Thread.interrupted();
+    /** Runs events until one resumes a blocked thread, or control returns to the driver. */
+    private void runEvents() {
+        try {
+            while (!isClosed && nextThreadPermit == null && firstViolation == null && !stopCondition.getAsBoolean()) {
+                Event event = events.remove();
+                nowNanos = event.timeNanos;
+                addToTrace(nowNanos ^ event.sequence);
+                event.action.run();
+                var _ = Thread.interrupted();
+            }
+        } catch (RuntimeException | Error e) {
+            firstViolation = Objects.requireNonNullElse(firstViolation, new AssertionError("an event failed: " + e, e));
+        }
+        Semaphore permit = Objects.requireNonNullElse(nextThreadPermit, driverPermit);
+        nextThreadPermit = null;
+        permit.release();
     }
 }

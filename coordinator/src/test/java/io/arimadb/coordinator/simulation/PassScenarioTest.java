@@ -10,8 +10,10 @@ import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ValueSlice;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +25,11 @@ class PassScenarioTest {
     private SimulatedCluster cluster;
     private SimulatedTable table;
     private SimulatedLeader leader;
+
+    @AfterEach
+    void endThreads() {
+        cluster.loop.close();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {10, 50})
@@ -67,11 +74,33 @@ class PassScenarioTest {
     }
 
     @Test
+    void planningLeavesAStalledReplicaWhenOthersReturn() {
+        startCluster(3, 6);
+        leader = new SimulatedLeader(cluster, Integer.MAX_VALUE);
+        cluster.workers.getFirst().stall();
+        for (SimulatedWorker worker : cluster.workers.subList(1, 3)) {
+            worker.crash();
+            cluster.loop.schedule(Duration.ofSeconds(5).toNanos(), worker::recover);
+        }
+
+        assertThat(runSearch(0)).isLessThan(Duration.ofMinutes(2));
+    }
+
+    @Test
     void buildsAChunkOnceForAJobThatListsItTwice() {
         startCluster(3, 6);
         cluster.workers.forEach(worker -> worker.chunks.evictChunks());
         Chunk chunk = leader.registry
-                .acquireChunks(table.getSnapshot(), 1, table.intervals)
+                .acquireChunks(
+                        table.getSnapshot(),
+                        1,
+                        leader
+                                .maintenance
+                                .getPlans()
+                                .getPlan(table.getSnapshot(), "analyst", SimulatedChunkService.CHUNK_ROW_COUNT)
+                                .stream()
+                                .filter(interval -> interval.rowCount() > 0)
+                                .toList())
                 .getFirst();
         ChunkItem.Builder item = ChunkReference.ofWholeChunk(chunk).createItem();
 
@@ -87,9 +116,14 @@ class PassScenarioTest {
 
     /** Builds all chunks, and waits for their second copies. */
     private void startCluster(int workerCount, int chunkCount) {
-        cluster = new SimulatedCluster(new Random(1), workerCount, PlantedFault.NONE);
-        table = new SimulatedTable(cluster, chunkCount);
-        table.writeRows(0, chunkCount - 1);
+        cluster = new SimulatedCluster(
+                new Random(1),
+                workerCount,
+                SimulatedChunkService.CHUNK_ROW_COUNT / SimulatedCluster.CHUNK_CAPACITY,
+                PlantedFault.NONE);
+        table = new SimulatedTable(cluster);
+        table.runTransaction(List.of(
+                new RandomWrites(cluster.random, chunkCount * SimulatedCluster.CHUNK_CAPACITY, 0).drawLoad(true)));
         leader = new SimulatedLeader(cluster, Integer.MAX_VALUE);
         runSearch(0);
         cluster.loop.runFor(Duration.ofSeconds(10));

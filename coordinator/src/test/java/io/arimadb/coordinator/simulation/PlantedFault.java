@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.simulation;
 
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.proto.CatalogCommand;
+
 /** A defect that the simulation must detect. Most disable one safeguard of the protocol from outside. */
 enum PlantedFault {
     NONE(""),
@@ -8,15 +11,50 @@ enum PlantedFault {
     /** A relay adds up the results of a member that answered twice. */
     RELAY_COUNTS_TWICE("P2"),
     BUILD_SKIPS_UNREACHABLE_BLOCKS("P5"),
+    /** A search does not pin its snapshot, so garbage collection deletes the blocks that compaction has replaced. */
+    SNAPSHOT_NOT_PINNED("P4"),
+    COUNT_IGNORES_TOMBSTONES("P4"),
     WRITE_ACKNOWLEDGED_BEFORE_SYNC("P7"),
     COPY_ACKNOWLEDGED_WITHOUT_WRITE("P7"),
+    SORT_ACKNOWLEDGED_BEFORE_SYNC("P7"),
+    /** Resurrects deleted rows. */
+    SORT_IGNORES_TOMBSTONES("P7"),
+    /** Duplicates rows: clustering adds its blocks without the tombstone that hides their sources. */
+    REPLACED_RANGES_STAY_VISIBLE("P7"),
+    /** Loses rows: clustering also hides the writes that were committed while it ran. */
+    CLUSTERING_COMMITS_AT_LATEST_VERSION("P7"),
     /** The scheduler's timers never expire. */
     NO_HEDGING("progress"),
-    NO_REPAIR("progress");
+    NO_REPAIR("progress"),
+    NO_COMPACTION("progress"),
+    /** Clustering commits nothing, and so starts again forever. */
+    CLUSTERING_COMMITS_NOTHING("progress"),
+    RETIRED_BLOCKS_NOT_RELEASED("progress");
 
     final String violatedInvariant;
 
     PlantedFault(String violatedInvariant) {
         this.violatedInvariant = violatedInvariant;
+    }
+
+    /** Returns the command that a coordinator with this defect would execute in {@code state}. */
+    CatalogCommand corruptCommand(CatalogCommand command, CatalogState state) {
+        CatalogCommand.Builder corrupted = command.toBuilder();
+        if (command.hasReleaseBlocks() && this == RETIRED_BLOCKS_NOT_RELEASED) {
+            corrupted.getReleaseBlocksBuilder().clearBlockIds();
+        }
+        if (command.getReplaceBlocks().getReplacedRangesCount() > 0) {
+            CatalogCommand.ReplaceBlocks.Builder replacement = corrupted.getReplaceBlocksBuilder();
+            switch (this) {
+                case REPLACED_RANGES_STAY_VISIBLE -> replacement.clearReplacedRanges();
+                case CLUSTERING_COMMITS_NOTHING ->
+                    replacement.clearReplacedRanges().clearAddedBlocks();
+                case CLUSTERING_COMMITS_AT_LATEST_VERSION ->
+                    replacement.setBaseVersion(
+                            state.getTable(replacement.getTableName()).version());
+                default -> {}
+            }
+        }
+        return corrupted.build();
     }
 }

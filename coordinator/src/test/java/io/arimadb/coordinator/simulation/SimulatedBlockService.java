@@ -13,8 +13,9 @@ import io.arimadb.rpc.proto.CompactionSource;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 
 /** One worker's disk, as blocks.proto specifies it. A block's bytes are its id. */
 final class SimulatedBlockService {
+    static final long DEFAULT_DISK_BUDGET_BYTES = 1L << 36;
+
     private final SimulatedCluster cluster;
     private final int workerId;
     private final String diskId;
@@ -30,6 +33,10 @@ final class SimulatedBlockService {
     /** The blocks that an injected fault took from this disk. */
     private final Set<BlockId> lostIds = new TreeSet<>();
 
+    /** A write that would exceed it fails. */
+    long diskBudgetBytes = DEFAULT_DISK_BUDGET_BYTES;
+
+    private long usedBytes;
     private long copyToken;
 
     SimulatedBlockService(SimulatedCluster cluster, int workerId, String diskId) {
@@ -54,21 +61,38 @@ final class SimulatedBlockService {
 
     void recordCrash() {
         copyToken++;
-        storedIds.removeAll(unsyncedIds);
+        unsyncedIds.forEach(this::deleteBlock);
     }
 
     void loseAllBlocks() {
         lostIds.addAll(storedIds);
         storedIds.clear();
+        usedBytes = 0;
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    Set<BlockId> getStoredIds() {
+        return Collections.unmodifiableSet(storedIds);
+    }
+
+    /** A block that is not synced is lost in the next crash. */
+    void storeBlock(BlockId blockId, boolean isSynced) {
+        if (!hasRoomFor(blockId)) {
+            throw new ArimadbException(ErrorCode.DISK_FULL, "the disk of worker %d is full".formatted(workerId));
+        }
+        usedBytes += storedIds.add(blockId) ? cluster.countBytes(blockId) : 0;
+        if (!isSynced) {
+            unsyncedIds.add(blockId);
+        }
     }
 
     Acknowledgement writeBlock(BlockData request) {
         try {
             BlockId blockId = BlockMessages.fromMessage(BlockIdMessage.parseFrom(request.getData()));
-            storedIds.add(blockId);
-            if (cluster.plantedFault == PlantedFault.WRITE_ACKNOWLEDGED_BEFORE_SYNC) {
-                unsyncedIds.add(blockId);
-            }
+            storeBlock(blockId, cluster.plantedFault != PlantedFault.WRITE_ACKNOWLEDGED_BEFORE_SYNC);
             return Acknowledgement.getDefaultInstance();
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
@@ -80,40 +104,42 @@ final class SimulatedBlockService {
         BlockId blockId = BlockMessages.fromMessage(request.getId());
         if (cluster.plantedFault != PlantedFault.COPY_ACKNOWLEDGED_WITHOUT_WRITE) {
             checkReadable(blockId, request.getSourceWorkerIdsList());
-            storedIds.add(blockId);
+            storeBlock(blockId, true);
         }
         lostIds.remove(blockId);
         return Acknowledgement.getDefaultInstance();
     }
 
     WrittenBlock compactBlocks(CompactBlocksRequest request) {
-        List<Rows> merged = new ArrayList<>();
+        Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
+        List<Rows> sources = new ArrayList<>();
         for (CompactionSource source : request.getSourcesList()) {
-            BlockId sourceId = new BlockId(
-                    source.getBlock().getTransactionId(), source.getBlock().getSequence());
+            BlockId sourceId = BlockMessages.getBlockId(source.getBlock());
             checkReadable(sourceId, source.getWorkerIdsList());
-            merged.addAll(cluster.blockContents.get(sourceId));
+            sources.add(cluster.blockContents
+                    .get(sourceId)
+                    .applyTombstones(
+                            tombstones,
+                            BlockMessages.fromMessage(source.getBlock().getCommitOrder())));
         }
+        Rows merged = Rows.concatenate(sources);
+        if (merged.size() == 0) {
+            return WrittenBlock.getDefaultInstance();
+        }
+        BlockId blockId = BlockMessages.fromMessage(request.getTarget().getId());
+        WrittenBlock.Builder block = cluster.createBlock(blockId, merged);
         List<Integer> replicaIds = Stream.concat(
                         request.getTarget().getReplicaWorkerIdsList().stream(),
                         request.getTarget().getSpareWorkerIdsList().stream())
-                .filter(id -> cluster.getWorker(id).isRunning())
+                .filter(id -> cluster.getWorker(id).isRunning()
+                        && cluster.getWorker(id).blocks.hasRoomFor(blockId))
                 .limit(request.getTarget().getReplicaWorkerIdsCount())
                 .toList();
         if (replicaIds.size() < request.getTarget().getReplicaWorkerIdsCount()) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "too few replicas answer");
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "too few replicas accept block " + blockId);
         }
-        BlockId blockId = BlockMessages.fromMessage(request.getTarget().getId());
-        cluster.blockContents.put(blockId, merged);
-        replicaIds.forEach(id -> cluster.getWorker(id).blocks.storedIds.add(blockId));
-        return WrittenBlock.newBuilder()
-                .setId(request.getTarget().getId())
-                .setRowCount(merged.size())
-                .setByteCount(merged.size())
-                .setKeyRange(BlockMessages.toMessage(
-                        merged.stream().map(Rows::keys).reduce(KeyRange::span).orElseThrow()))
-                .addAllReplicaWorkerIds(replicaIds)
-                .build();
+        replicaIds.forEach(id -> cluster.getWorker(id).blocks.storeBlock(blockId, true));
+        return block.addAllReplicaWorkerIds(replicaIds).build();
     }
 
     BlockIdList listBlocks() {
@@ -126,9 +152,17 @@ final class SimulatedBlockService {
 
     Acknowledgement deleteBlocks(BlockIdList request) {
         if (!request.hasCopyToken() || request.getCopyToken() == copyToken) {
-            request.getIdsList().forEach(id -> storedIds.remove(BlockMessages.fromMessage(id)));
+            request.getIdsList().forEach(id -> deleteBlock(BlockMessages.fromMessage(id)));
         }
         return Acknowledgement.getDefaultInstance();
+    }
+
+    private boolean hasRoomFor(BlockId blockId) {
+        return storesBlock(blockId) || usedBytes + cluster.countBytes(blockId) <= diskBudgetBytes;
+    }
+
+    private void deleteBlock(BlockId blockId) {
+        usedBytes -= storedIds.remove(blockId) ? cluster.countBytes(blockId) : 0;
     }
 
     private void checkReadable(BlockId blockId, List<Integer> sourceWorkerIds) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.simulation;
 
+import com.google.common.util.concurrent.SettableFuture;
 import com.google.protobuf.MessageLite;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.rpc.RpcCalls;
@@ -10,7 +11,6 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** One gRPC call over the simulated network. A canceled or timed-out request may still reach its worker. */
@@ -22,7 +22,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
     private final SimulatedCluster cluster;
     private final SimulatedWorker worker;
     private final CallOptions options;
-    private final CompletableFuture<Status> closure = new CompletableFuture<>();
+    private final SettableFuture<Status> closure = SettableFuture.create();
     private Listener<R> listener;
     private Q request;
 
@@ -57,12 +57,14 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
         }
         long timeoutNanos = Math.ceilDiv(options.getDeadline().timeRemaining(TimeUnit.NANOSECONDS), TIMEOUT_UNIT_NANOS)
                 * TIMEOUT_UNIT_NANOS;
-        if (timeoutNanos <= Duration.ofMinutes(1).toNanos()) {
+        if (timeoutNanos <= Duration.ofMinutes(10).toNanos()) {
             cluster.loop.schedule(timeoutNanos, () -> close(Status.DEADLINE_EXCEEDED, new Metadata()));
         }
         boolean isBlocking = options.getExecutor() != null;
         if (isBlocking) {
             cluster.loop.advanceUntilDone(closure);
+            // Only an interrupted thread finds the call still open.
+            close(Status.CANCELLED, new Metadata());
         }
     }
 
@@ -99,7 +101,7 @@ final class SimulatedCall<Q, R> extends ClientCall<Q, R> {
     }
 
     private void close(Status status, Metadata trailers) {
-        if (closure.complete(status)) {
+        if (closure.set(status)) {
             listener.onClose(status, trailers);
         }
     }

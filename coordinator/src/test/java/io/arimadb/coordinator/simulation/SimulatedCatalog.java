@@ -4,7 +4,6 @@ import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
-import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.util.OptionalInt;
@@ -12,16 +11,18 @@ import java.util.Random;
 
 /** The production state machine without a log, with seeded identifiers. */
 final class SimulatedCatalog extends AbstractCatalog {
-    private final Thread simulationThread = Thread.currentThread();
+    private final PlantedFault plantedFault;
     private final Random random;
     private long epoch = 1;
+    private int clusteringCount;
+    private int mergeCount;
 
-    SimulatedCatalog(int replicationFactor, Random random) {
+    SimulatedCatalog(int replicationFactor, int chunkRows, Random random, PlantedFault plantedFault) {
         super(0);
+        this.plantedFault = plantedFault;
         this.random = random;
         startSession();
-        execute(CatalogCommands.createCluster(
-                "simulation", replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS, "verifier"));
+        execute(CatalogCommands.createCluster("simulation", replicationFactor, chunkRows, "verifier"));
     }
 
     long getEpoch() {
@@ -32,12 +33,20 @@ final class SimulatedCatalog extends AbstractCatalog {
         epoch++;
     }
 
-    /** An abort from a background thread would arrive at a time that the seed does not determine, so it is lost. */
+    int getClusteringCount() {
+        return clusteringCount;
+    }
+
+    int getMergeCount() {
+        return mergeCount;
+    }
+
     @Override
     public long executeAsLeader(long commandEpoch, CatalogCommand command) {
-        boolean isBackgroundAbort =
-                command.hasAbortTransaction() && !Thread.currentThread().equals(simulationThread);
-        return isBackgroundAbort ? 0 : super.executeAsLeader(commandEpoch, command);
+        long result = super.executeAsLeader(commandEpoch, plantedFault.corruptCommand(command, getLocalState()));
+        clusteringCount += command.getReplaceBlocks().getReplacedRangesCount() > 0 ? 1 : 0;
+        mergeCount += command.getReplaceBlocks().getRemovedBlockIdsCount() > 0 ? 1 : 0;
+        return result;
     }
 
     @Override

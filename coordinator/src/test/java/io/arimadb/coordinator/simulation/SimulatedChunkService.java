@@ -4,14 +4,11 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.series.TaskResult;
-import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.Acknowledgement;
-import io.arimadb.rpc.proto.BlockRun;
-import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.ChunkId;
@@ -26,8 +23,6 @@ import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.RelayRequest;
 import io.arimadb.rpc.proto.RelayResponse;
-import io.arimadb.storage.BlockId;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,12 +35,14 @@ final class SimulatedChunkService {
     static final int CHUNK_ROW_COUNT = 1 << 16;
 
     private final SimulatedCluster cluster;
+    private final SimulatedExchange exchange;
     private final Map<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
     private ProcessChunksResponse previousPassResponse;
 
     private record StoredChunk(double value, boolean isCopy) {}
 
-    SimulatedChunkService(SimulatedCluster cluster) {
+    SimulatedChunkService(SimulatedCluster cluster, SimulatedExchange exchange) {
+        this.exchange = exchange;
         this.cluster = cluster;
     }
 
@@ -67,23 +64,9 @@ final class SimulatedChunkService {
                 request.getChunksList().stream().distinct().count() == request.getChunksCount(),
                 "progress",
                 "a build request lists a chunk twice");
-        List<Rows> fetched = new ArrayList<>();
-        for (BlockSource source : request.getSourcesList()) {
-            for (BlockRun run : source.getBlocksList()) {
-                for (int sequence : run.getSequencesList()) {
-                    BlockId blockId = new BlockId(run.getTransactionId(), sequence);
-                    if (SimulatedBlockService.isReadable(cluster, blockId, source.getWorkerIdsList())) {
-                        fetched.addAll(cluster.blockContents.get(blockId));
-                    } else if (cluster.plantedFault != PlantedFault.BUILD_SKIPS_UNREACHABLE_BLOCKS) {
-                        throw new ArimadbException(ErrorCode.UNAVAILABLE, "cannot fetch block " + blockId);
-                    }
-                }
-            }
-        }
         BuildChunksResponse.Builder response = BuildChunksResponse.newBuilder();
         for (PlannedChunk chunk : request.getChunksList()) {
-            double value = Rows.sumValues(
-                    fetched, BlockMessages.fromMessage(chunk.getId().getInterval()));
+            double value = exchange.fetchChunk(request, chunk).sumValues();
             chunksById.putIfAbsent(chunk.getId(), new StoredChunk(value, false));
             response.addFetchedByteCounts(1);
         }

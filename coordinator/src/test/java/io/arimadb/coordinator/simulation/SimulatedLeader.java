@@ -21,9 +21,10 @@ final class SimulatedLeader {
 
     final long epoch;
     final ChunkRegistry registry;
-    private final Maintenance maintenance;
+
     final ChunkDispatcher dispatcher;
     final ChunkMaintenance chunkMaintenance;
+    final Maintenance maintenance;
 
     private final SimulatedCluster cluster;
     private boolean isDeposed;
@@ -40,7 +41,11 @@ final class SimulatedLeader {
     }
 
     void startBlockMaintenance() {
-        maintenance.createRounds(epoch).values().forEach(round -> cluster.loop.execute(() -> runRound(round)));
+        maintenance.createRounds(epoch).forEach((name, round) -> {
+            if (!name.equals("compaction") || cluster.plantedFault != PlantedFault.NO_COMPACTION) {
+                cluster.loop.execute(() -> runRound(round));
+            }
+        });
     }
 
     /** A running round of maintenance continues, as on a leader that has not yet learned of its successor. */

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.simulation;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -8,6 +9,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkReference;
+import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassRunner;
@@ -20,29 +22,37 @@ import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.rpc.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
-/** A sequence of passes over one snapshot, each of which is checked against the model of the table. */
+/** The planning and the passes of one snapshot, each of which is checked against the model of the table. */
 final class SimulatedSearch {
     static final int PASS_COUNT = 2;
 
     private final SimulatedCluster cluster;
-    private final SimulatedTable table;
+
     private final TableSnapshot snapshot;
     private final long pinningTransactionId;
     private final Duration waitTimeout;
     private final int inputLength;
+
+    private final List<CountedInterval> expectedIntervals;
     private final double[] expectedValues;
 
-    private ListenableFuture<PassResult> runningPass = Futures.immediateCancelledFuture();
+    private Runnable releaseAction = () -> {};
+    private ListenableFuture<?> runningStep = Futures.immediateCancelledFuture();
     private long leaderEpoch;
-    private Status status = Status.RUNNING;
+    private Status status = Status.QUEUED;
     private String phase = "";
 
     enum Status {
+        QUEUED,
         RUNNING,
         COMPLETE,
         TIMED_OUT
@@ -51,13 +61,18 @@ final class SimulatedSearch {
     /** Each chunk gets an input of {@code inputLength} values. */
     SimulatedSearch(SimulatedCluster cluster, SimulatedTable table, Duration waitTimeout, int inputLength) {
         this.cluster = cluster;
-        this.table = table;
+
         this.waitTimeout = waitTimeout;
         this.inputLength = inputLength;
         snapshot = table.getSnapshot();
-        pinningTransactionId = cluster.catalog.execute(CatalogCommands.beginTransaction(List.of(snapshot.id())));
-        expectedValues = table.intervals.stream()
-                .mapToDouble(interval -> Rows.sumValues(table.acknowledgedWrites, interval.range()))
+        pinningTransactionId = cluster.catalog.execute(CatalogCommands.beginTransaction(
+                cluster.plantedFault == PlantedFault.SNAPSHOT_NOT_PINNED ? List.of() : List.of(snapshot.id())));
+        Rows rows = table.getAcknowledgedRows();
+        expectedIntervals = rows.listChunkIntervals().stream()
+                .map(keys -> new CountedInterval(keys, cluster.countRows(rows.selectKeys(keys))))
+                .toList();
+        expectedValues = expectedIntervals.stream()
+                .mapToDouble(interval -> rows.selectKeys(interval.range()).sumValues())
                 .toArray();
     }
 
@@ -65,21 +80,73 @@ final class SimulatedSearch {
         return status;
     }
 
+    boolean isFinished() {
+        return status == Status.COMPLETE || status == Status.TIMED_OUT;
+    }
+
+    TableSnapshot getSnapshot() {
+        return snapshot;
+    }
+
     String getPhase() {
         return phase;
     }
 
-    /** Starts from the first pass, and abandons the passes of an earlier leader. */
+    /** Starts with planning, and abandons the work of an earlier leader. */
     void startOn(SimulatedLeader leader) {
+        status = Status.RUNNING;
         leaderEpoch = leader.epoch;
-        runningPass.cancel(true);
-        List<Chunk> chunks = leader.registry.acquireChunks(snapshot, 1, table.intervals);
+        runningStep.cancel(true);
+        releaseAction.run();
+        releaseAction = () -> {};
+        SeriesContext context =
+                new SeriesContext(snapshot, "analyst", waitTimeout, newPhase -> phase = newPhase.getDescription());
+        Scheduler scheduler = cluster.directory.getScheduler();
+        runStep(
+                leader,
+                scheduler.startBlockingCall(() -> scheduler.callWithRetries(
+                        context.getRetryPolicy(),
+                        () -> leader.maintenance
+                                .getPlans()
+                                .getPlan(
+                                        snapshot,
+                                        context.getQueueKey(),
+                                        cluster.catalog.read().getChunkRows()))),
+                plan -> startPasses(
+                        leader,
+                        context,
+                        plan.stream()
+                                .filter(interval -> interval.rowCount() > 0)
+                                .toList()));
+    }
+
+    private void startPasses(SimulatedLeader leader, SeriesContext context, List<CountedInterval> intervals) {
+        cluster.loop.check(
+                intervals.equals(expectedIntervals),
+                "P4",
+                "the plan of table %s is %.500s, expected %.500s",
+                snapshot,
+                intervals,
+                expectedIntervals);
+        if (intervals.isEmpty()) {
+            finish(Status.COMPLETE);
+            return;
+        }
+        List<Chunk> chunks = leader.registry.acquireChunks(snapshot, 1, intervals);
+        Runnable closeSeries = leader.maintenance.getSortedRanges().openSeries();
+        releaseAction = () -> {
+            leader.registry.releaseChunks(chunks);
+            closeSeries.run();
+        };
         ChunkSequence sequence = new ChunkSequence(
                 Lists.transform(chunks, ChunkReference::ofWholeChunk),
                 Collections.nCopies(chunks.size(), SimulatedChunkService.CHUNK_ROW_COUNT));
-        SeriesContext context =
-                new SeriesContext(snapshot, "analyst", waitTimeout, newPhase -> phase = newPhase.getDescription());
-        startPass(leader, new PassRunner(leader.dispatcher, context, sequence, leader.epoch), 1);
+        runStep(
+                leader,
+                cluster.directory
+                        .getScheduler()
+                        .startBlockingCall(Executors.callable(() -> leader.dispatcher.prepareChunks(context, chunks))),
+                _ -> startPass(leader, new PassRunner(leader.dispatcher, context, sequence, leader.epoch), 1));
     }
 
     private void startPass(SimulatedLeader leader, PassRunner runner, int passNumber) {
@@ -91,40 +158,46 @@ final class SimulatedSearch {
                 RecurrenceTask.of(recurrence, expectedValues.length, Seeding.NONE)
                         .withGroups(groups),
                 Collections.nCopies(expectedValues.length, new double[inputLength]))));
-        runningPass = pass;
-        pass.addListener(
+        runStep(leader, pass, result -> {
+            checkResult(result.results().getFirst(), parameter, groups);
+            if (passNumber < PASS_COUNT) {
+                startPass(leader, runner, passNumber + 1);
+            } else {
+                finish(Status.COMPLETE);
+            }
+        });
+    }
+
+    private <T> void runStep(SimulatedLeader leader, ListenableFuture<T> step, Consumer<T> continuation) {
+        runningStep = step;
+        step.addListener(
                 () -> {
                     if (leader.epoch != leaderEpoch) {
                         return;
                     }
-                    if (pass.state() != Future.State.SUCCESS) {
-                        checkFailure(pass);
-                        finish(leader, runner, Status.TIMED_OUT);
-                        return;
-                    }
-                    checkResult(pass.resultNow().results().getFirst(), parameter, groups);
-                    if (passNumber < PASS_COUNT) {
-                        startPass(leader, runner, passNumber + 1);
+                    if (step.state() == Future.State.SUCCESS) {
+                        continuation.accept(step.resultNow());
                     } else {
-                        finish(leader, runner, Status.COMPLETE);
+                        checkFailure(step);
+                        finish(Status.TIMED_OUT);
                     }
                 },
                 cluster.loop);
     }
 
-    private void finish(SimulatedLeader leader, PassRunner runner, Status outcome) {
+    private void finish(Status outcome) {
         status = outcome;
-        leader.registry.releaseChunks(runner.sequence().getChunks());
+        releaseAction.run();
         cluster.catalog.execute(CatalogCommands.abortTransaction(pinningTransactionId));
     }
 
-    private void checkFailure(Future<PassResult> pass) {
-        Object failure = pass.isCancelled() ? "canceled" : pass.exceptionNow();
+    private void checkFailure(Future<?> step) {
+        Throwable failure = step.isCancelled() ? new CancellationException() : step.exceptionNow();
         cluster.loop.check(
                 failure instanceof ArimadbException e && e.getMessage().startsWith("timed out after waiting"),
                 "P5",
                 "a search must wait for workers until its timeout, but it ended with: %s",
-                failure);
+                Throwables.getStackTraceAsString(failure));
     }
 
     private void checkResult(TaskResult result, double parameter, ChunkGroups groups) {

@@ -1,48 +1,46 @@
 package io.arimadb.coordinator.simulation;
 
-import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
-
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
-import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
-import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.block.EncodedBlock;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
-/** One table, its writer, and the model of its acknowledged writes, against which P7 is checked. */
+/** One table, its writers, and the model of its acknowledged rows. */
 final class SimulatedTable {
     private static final String NAME = "load";
-    private static final long CHUNK_KEY_COUNT = SimulatedChunkService.CHUNK_ROW_COUNT;
-
-    final List<CountedInterval> intervals;
-    final List<Rows> acknowledgedWrites = new ArrayList<>();
 
     private final SimulatedCluster cluster;
     private final BlockPlacement placement;
+    private Rows acknowledgedRows = Rows.EMPTY;
 
-    SimulatedTable(SimulatedCluster cluster, int chunkCount) {
+    /** One statement of a transaction. */
+    sealed interface Statement {}
+
+    /** Writes one block for each element of {@code blocks}. */
+    record Insert(List<Rows> blocks) implements Statement {}
+
+    record Delete(KeyRange keys) implements Statement {}
+
+    record Truncate() implements Statement {}
+
+    SimulatedTable(SimulatedCluster cluster) {
         this.cluster = cluster;
         placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
-        intervals = LongStream.range(0, chunkCount)
-                .mapToObj(index -> new CountedInterval(
-                        new KeyRange(index * CHUNK_KEY_COUNT, (index + 1) * CHUNK_KEY_COUNT - 1), CHUNK_KEY_COUNT))
-                .toList();
         new CatalogFixture(cluster.catalog).createTable(CatalogFixture.ADMINISTRATOR, NAME);
     }
 
@@ -50,90 +48,71 @@ final class SimulatedTable {
         return cluster.catalog.read().getTable(NAME);
     }
 
-    /** Writes and commits one block over the chunks from {@code firstIndex} to {@code lastIndex}. Blocks. */
-    boolean writeRows(int firstIndex, int lastIndex) {
-        Rows rows = new Rows(
-                intervals.get(firstIndex).range().span(intervals.get(lastIndex).range()),
-                cluster.random.nextLong(1, 1L << 40));
-        BlockId id = new BlockId(cluster.catalog.execute(CatalogCommands.beginTransaction()), 0);
-        cluster.blockContents.put(id, List.of(rows));
+    Rows getAcknowledgedRows() {
+        return acknowledgedRows;
+    }
+
+    /** Drops the table, and creates an empty one with its name. */
+    void recreate() {
+        CatalogFixture fixture = new CatalogFixture(cluster.catalog);
+        fixture.dropTable(NAME);
+        fixture.createTable(CatalogFixture.ADMINISTRATOR, NAME);
+        acknowledgedRows = Rows.EMPTY;
+    }
+
+    /** Writes the blocks of {@code statements} and commits them, or aborts. Blocks. */
+    void runTransaction(List<Statement> statements) {
+        TableSnapshot table = getSnapshot();
+        long transactionId = cluster.catalog.execute(CatalogCommands.beginTransaction());
+        Iterator<BlockId> blockIds = IntStream.iterate(0, sequence -> sequence + 1)
+                .mapToObj(sequence -> new BlockId(transactionId, sequence))
+                .iterator();
         try {
-            WrittenBlock block = new BlockWriter(cluster.directory)
-                    .write(
-                            new EncodedBlock(
-                                    id,
-                                    1,
-                                    rows.keys(),
-                                    BlockMessages.toMessage(id).toByteArray()),
-                            placement.chooseTarget(NAME, id));
-            cluster.catalog.execute(CatalogCommands.commitTransaction(
-                    id.transactionId(),
-                    CatalogFixture.ADMINISTRATOR,
-                    List.of(TableStatements.appendBlocks(getSnapshot(), List.of(block)))));
-        } catch (ArimadbException e) {
-            cluster.loop.check(e.isRetryable(), "progress", "a write failed: %s", e);
-            cluster.catalog.execute(CatalogCommands.abortTransaction(id.transactionId()));
-            return false;
-        }
-        acknowledgedWrites.add(rows);
-        checkDurability();
-        return true;
-    }
-
-    /**
-     * Checks that the table has exactly the acknowledged writes, and that each of its blocks is on as many disks as the
-     * replication factor, apart from copies that an injected disk loss took.
-     */
-    void checkDurability() {
-        CatalogState state = cluster.catalog.read();
-        List<Rows> stored = new ArrayList<>();
-        for (BlockEntry block : state.getTable(NAME).getBlocks()) {
-            stored.addAll(cluster.blockContents.get(block.id()));
-            Set<Integer> holderIds = new HashSet<>();
-            for (int workerId : state.getReplicas(block.id())) {
-                SimulatedBlockService disk = cluster.getWorker(workerId).blocks;
-                cluster.loop.check(
-                        disk.storesBlock(block.id()) || disk.hasLostBlock(block.id()),
-                        "P7",
-                        "worker %d is a replica of block %s, and does not store it",
-                        workerId,
-                        block.id());
-                holderIds.add(workerId);
+            List<TableStatement> messages = new ArrayList<>();
+            for (Statement statement : statements) {
+                messages.add(
+                        switch (statement) {
+                            case Insert(List<Rows> blocks) ->
+                                TableStatements.appendBlocks(
+                                        table,
+                                        cluster.directory
+                                                .getScheduler()
+                                                .mapConcurrently(blocks, rows -> writeBlock(blockIds.next(), rows)));
+                            case Delete(KeyRange keys) -> TableStatements.deleteRange(table, keys);
+                            case Truncate() -> TableStatements.truncateTable(table);
+                        });
             }
+            cluster.catalog.execute(
+                    CatalogCommands.commitTransaction(transactionId, CatalogFixture.ADMINISTRATOR, messages));
+        } catch (ArimadbException e) {
             cluster.loop.check(
-                    holderIds.size() >= REPLICATION_FACTOR
-                            && holderIds.stream()
-                                    .anyMatch(id -> cluster.getWorker(id).blocks.storesBlock(block.id())),
-                    "P7",
-                    "block %s has too few copies on its replicas %s",
-                    block.id(),
-                    holderIds);
+                    e.isRetryable() || e.getCode() == ErrorCode.SERIALIZATION_FAILURE,
+                    "progress",
+                    "a write failed: %s",
+                    e);
+            cluster.catalog.execute(CatalogCommands.abortTransaction(transactionId));
+            return;
         }
-        cluster.loop.check(
-                stored.size() == acknowledgedWrites.size() && new HashSet<>(stored).containsAll(acknowledgedWrites),
-                "P7",
-                "the table has %d writes, which are not the %d acknowledged ones",
-                stored.size(),
-                acknowledgedWrites.size());
+        for (Statement statement : statements) {
+            acknowledgedRows = switch (statement) {
+                case Insert(List<Rows> blocks) -> Rows.concatenate(List.of(acknowledgedRows, Rows.concatenate(blocks)));
+                case Delete(KeyRange keys) -> acknowledgedRows.deleteKeys(KeyRangeSet.of(keys));
+                case Truncate() -> Rows.EMPTY;
+            };
+        }
     }
 
-    /** Lists each block's replicas, with a minus sign for those that lack it. */
-    String describeReplicas() {
-        return Maps.transformEntries(
-                        cluster.catalog.read().getAllReplicas(),
-                        (blockId, workerIds) -> Lists.transform(
-                                workerIds, id -> cluster.getWorker(id).blocks.storesBlock(blockId) ? id : -id))
-                .toString();
-    }
-
-    /** Returns whether every block is on enough disks, not counting those of {@code lostWorkerIds}. */
-    boolean isFullyReplicated(Set<Integer> lostWorkerIds) {
-        CatalogState state = cluster.catalog.read();
-        return state.getTable(NAME).getBlocks().stream()
-                .allMatch(block -> state.getReplicas(block.id()).stream()
-                                .filter(id -> !lostWorkerIds.contains(id)
-                                        && cluster.getWorker(id).blocks.storesBlock(block.id()))
-                                .count()
-                        >= REPLICATION_FACTOR);
+    private WrittenBlock writeBlock(BlockId id, Rows rows) {
+        WrittenBlock.Builder block = cluster.createBlock(id, rows);
+        long[] keys = rows.list().stream().mapToLong(Rows.Row::key).toArray();
+        KeyRangeSet.coverKeys(keys, keys.length, rows.getKeyRange())
+                .ranges()
+                .forEach(range -> block.addOccupiedRanges(BlockMessages.toMessage(range)));
+        EncodedBlock encoded = new EncodedBlock(
+                id, block.getRowCount(), rows.getKeyRange(), block.getId().toByteArray());
+        return block.addAllReplicaWorkerIds(new BlockWriter(cluster.directory)
+                        .write(encoded, placement.chooseTarget(NAME, id))
+                        .getReplicaWorkerIdsList())
+                .build();
     }
 }

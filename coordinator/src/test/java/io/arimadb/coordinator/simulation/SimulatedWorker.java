@@ -9,12 +9,14 @@ import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.CopyChunksRequest;
+import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.RelayRequest;
 import io.arimadb.rpc.proto.SegmentUsage;
+import io.arimadb.rpc.proto.SortRangesRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -27,10 +29,7 @@ final class SimulatedWorker {
     private static final long CALL_NANOS = 200_000;
     private static final long PASS_NANOS_PER_CHUNK = 1_000_000;
     private static final long BUILD_NANOS_PER_CHUNK = 50_000_000;
-    private static final List<SegmentUsage> SEGMENTS = List.of(SegmentUsage.newBuilder()
-            .setMemoryBudgetBytes(1L << 32)
-            .setDiskBudgetBytes(1L << 36)
-            .build());
+    private static final long MEMORY_BUDGET_BYTES = 1L << 32;
 
     final int id;
     final SimulatedBlockService blocks;
@@ -39,6 +38,7 @@ final class SimulatedWorker {
     double slowdownFactor = 1;
 
     private final SimulatedCluster cluster;
+    private final SimulatedExchange exchange;
     private final NodeAddress address;
     private final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
     private final List<Runnable> deferredActions = new ArrayList<>();
@@ -60,12 +60,21 @@ final class SimulatedWorker {
         this.id = id;
         this.address = address;
         blocks = new SimulatedBlockService(cluster, id, diskId);
-        chunks = new SimulatedChunkService(cluster);
+        exchange = new SimulatedExchange(cluster, id);
+        chunks = new SimulatedChunkService(cluster, exchange);
         reportStatus(true);
     }
 
     boolean isRunning() {
         return state == State.RUNNING;
+    }
+
+    /** Reports the disk usage, unless the worker is down or has not yet registered again. */
+    void sendHeartbeat() {
+        WorkerStatus status = cluster.getStatus(id).orElseThrow();
+        if ((isRunning() || state == State.STALLED) && status.live() && status.bootId() == bootId) {
+            reportStatus(true);
+        }
     }
 
     void crash() {
@@ -138,6 +147,8 @@ final class SimulatedWorker {
         return switch (message) {
             case ProcessChunksRequest request -> chunks.processChunks(request);
             case BuildChunksRequest request -> chunks.buildChunks(request);
+            case CountKeysRequest request -> exchange.countKeys(request);
+            case SortRangesRequest request -> exchange.sortRanges(request);
             case CopyChunksRequest request -> chunks.copyChunks(request);
             case ListChunksRequest _ -> chunks.listChunks();
             case DropChunksRequest request -> chunks.dropChunks(request);
@@ -156,6 +167,7 @@ final class SimulatedWorker {
                     case ProcessChunksRequest request ->
                         request.getTasksCount() == 0 ? 0 : PASS_NANOS_PER_CHUNK * request.getItemsCount();
                     case BuildChunksRequest request -> BUILD_NANOS_PER_CHUNK * request.getChunksCount();
+                    case SortRangesRequest request -> 2 * BUILD_NANOS_PER_CHUNK * request.getRangesCount();
                     default -> PASS_NANOS_PER_CHUNK;
                 };
     }
@@ -175,6 +187,11 @@ final class SimulatedWorker {
     }
 
     private void reportStatus(boolean isLive) {
-        cluster.updateStatus(new WorkerStatus(id, address, isLive, false, bootId, 1, 0, SEGMENTS));
+        SegmentUsage usage = SegmentUsage.newBuilder()
+                .setMemoryBudgetBytes(MEMORY_BUDGET_BYTES)
+                .setDiskBudgetBytes(blocks.diskBudgetBytes)
+                .setDiskUsedBytes(blocks.getUsedBytes())
+                .build();
+        cluster.updateStatus(new WorkerStatus(id, address, isLive, false, bootId, 1, 0, List.of(usage)));
     }
 }

@@ -2,17 +2,21 @@ package io.arimadb.coordinator.simulation;
 
 import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
 
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.OpenTransaction;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 
 /**
  * One seeded run. Writes, searches and faults arrive at random. Then the faults end, except that one worker may be gone
- * for good, and the cluster must finish its searches and restore its replicas.
+ * for good, and the cluster must finish its searches, restore its replicas, cluster the table and become idle.
  */
 final class Simulation {
     private static final Duration SHORT_FAULT_PERIOD = Duration.ofSeconds(30);
@@ -20,56 +24,118 @@ final class Simulation {
     private static final Duration LONG_FAULT_PERIOD = Duration.ofMinutes(5);
 
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration IDLE_PERIOD = Duration.ofSeconds(30);
+    private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(30);
     private static final Duration LONG_WAIT_TIMEOUT = Duration.ofMinutes(30);
 
     private final Random random;
     private final SimulatedCluster cluster;
     private final EventLoop loop;
     private final SimulatedTable table;
+    private final RandomWrites writes;
+    private final StorageChecker checker;
+    private final boolean areDisksSmall;
     private final Duration faultPeriod;
     private final int treeMergeWorkerCount;
     private final List<SimulatedSearch> searches = new ArrayList<>();
     private final Set<SimulatedSearch> shortTimeoutSearches = new HashSet<>();
     private SimulatedLeader leader;
+
+    private CatalogState previousState;
+    private long lastCompactionNanos;
     private int diskLossCount;
     private boolean areFaultsOver;
 
-    /** What a run did, for checks that the seeds reach each situation. */
-    record Outcome(long traceDigest, int workerCount, long completeSearchCount, long timedOutSearchCount) {}
+    record Outcome(long traceDigest, int workerCount, Set<Situation> situations) {}
 
     private Simulation(long seed, PlantedFault plantedFault) {
         random = new Random(new Random(seed).nextLong() ^ seed);
         int workerCount = seed % 200 == 199 ? 1000 : seed % 20 == 19 ? random.nextInt(20, 101) : random.nextInt(3, 11);
-        cluster = new SimulatedCluster(random, workerCount, plantedFault);
+        cluster = new SimulatedCluster(
+                random, workerCount, List.of(1, 1 << 11, 1 << 15).get(random.nextInt(3)), plantedFault);
         loop = cluster.loop;
-        table = new SimulatedTable(cluster, random.nextInt(1, 3 * workerCount + 1));
+        table = new SimulatedTable(cluster);
+        writes = new RandomWrites(
+                random,
+                random.nextInt(1, 2 * workerCount * SimulatedCluster.CHUNK_CAPACITY),
+                random.nextLong(-1000, 1000));
+        checker = new StorageChecker(cluster, table);
+        areDisksSmall = seed % 8 == 5;
         faultPeriod = seed % 4 == 2 ? LONG_FAULT_PERIOD : SHORT_FAULT_PERIOD;
         treeMergeWorkerCount = random.nextInt(3) == 0 ? 2 : Integer.MAX_VALUE;
     }
 
     /** Throws an {@link AssertionError} that names the first violated invariant. */
     static Outcome runSeed(long seed, PlantedFault plantedFault) {
-        return new Simulation(seed, plantedFault).run();
+        Simulation simulation = new Simulation(seed, plantedFault);
+        try (EventLoop _ = simulation.loop) {
+            return simulation.run();
+        }
     }
 
     private Outcome run() {
-        for (int count = random.nextInt(1, 7); count > 0; count--) {
-            table.writeRows(0, table.intervals.size() - 1);
+        table.runTransaction(List.of(writes.drawLoad(random.nextInt(4) > 0)));
+        if (areDisksSmall) {
+            cluster.workers.forEach(this::shrinkDisk);
         }
+        previousState = cluster.catalog.read();
+        var _ = cluster.catalog.addChangeListener(this::observeState);
         startLeader();
-        checkDurabilityPeriodically();
+        runPeriodicTasks();
         cluster.messageFaultRate = List.of(0.0, 0.01, 0.1).get(random.nextInt(3));
-        scheduleAtRandom(random.nextInt(8), this::writeRows);
-        scheduleAtRandom(random.nextInt(1, 6), this::startSearchUnderFault);
+        scheduleAtRandom(random.nextInt(random.nextInt(4) == 0 ? 40 : 8), this::writeRows);
+        scheduleAtRandom(random.nextInt(1, 6), this::submitSearch);
         scheduleAtRandom(random.nextInt(6 + cluster.workers.size() / 10), this::injectFault);
         scheduleAtRandom(random.nextInt(3), this::replaceLeader);
         loop.runFor(faultPeriod);
-        checkRecovery(endFaults());
-        return new Outcome(
-                loop.getTraceDigest(),
-                cluster.workers.size(),
-                countSearches(Status.COMPLETE),
-                countSearches(Status.TIMED_OUT));
+        Set<Integer> lostWorkerIds = endFaults();
+        checkSearchesEnd();
+        checkMaintenanceEnds(lostWorkerIds);
+        return new Outcome(loop.getTraceDigest(), cluster.workers.size(), cluster.situations);
+    }
+
+    /** A compaction is short, so events at uniform times would rarely meet one. */
+    private void observeState(CatalogState state) {
+        // The writer updates the model within its current event.
+        loop.schedule(0, checker::checkDurability);
+        CatalogState previous = previousState;
+        previousState = state;
+        if (isCompacting(state) && !isCompacting(previous)) {
+            lastCompactionNanos = loop.getNanos();
+            for (int count = random.nextInt(3); count > 0; count--) {
+                loop.schedule(loop.drawNanos(Duration.ofSeconds(1)), this::disturbCompaction);
+            }
+        }
+        for (TableSnapshot before : previous.getTables()) {
+            TableSnapshot after = state.findTable(before.name()).orElse(null);
+            if (!isCompacting(previous) || before.equals(after)) {
+                continue;
+            }
+            if (after == null) {
+                cluster.situations.add(Situation.DROP_DURING_COMPACTION);
+            } else if (after.version() > before.version()) {
+                cluster.situations.add(
+                        after.getBlocks().stream()
+                                        .anyMatch(block -> before.blocksById().containsKey(block.id()))
+                                ? Situation.WRITE_DURING_COMPACTION
+                                : Situation.TRUNCATE_DURING_COMPACTION);
+            }
+        }
+    }
+
+    private static boolean isCompacting(CatalogState state) {
+        return state.getOpenTransactions().stream().anyMatch(OpenTransaction::isCompaction);
+    }
+
+    private void disturbCompaction() {
+        if (!areFaultsOver) {
+            switch (random.nextInt(8)) {
+                case 0 -> replaceLeader();
+                case 1, 2 -> submitSearch();
+                case 3, 4 -> injectFault();
+                default -> writeRows();
+            }
+        }
     }
 
     private void scheduleAtRandom(int count, Runnable action) {
@@ -86,6 +152,7 @@ final class Simulation {
     }
 
     private void replaceLeader() {
+        cluster.recordSituation(Situation.FAILOVER_DURING_COMPACTION, isCompacting(cluster.catalog.read()));
         SimulatedLeader deposed = leader;
         cluster.catalog.startNewEpoch();
         startLeader();
@@ -96,25 +163,36 @@ final class Simulation {
     }
 
     private void writeRows() {
-        int firstIndex = random.nextInt(table.intervals.size());
-        table.writeRows(firstIndex, random.nextBoolean() ? firstIndex : table.intervals.size() - 1);
-    }
-
-    private SimulatedSearch startSearch(Duration waitTimeout) {
-        SimulatedSearch search = new SimulatedSearch(cluster, table, waitTimeout, random.nextInt(3));
-        searches.add(search);
-        search.startOn(leader);
-        return search;
-    }
-
-    /** A search is short, so faults at uniform times would rarely meet one. */
-    private void startSearchUnderFault() {
-        if (random.nextInt(4) == 0) {
-            shortTimeoutSearches.add(startSearch(Duration.ofSeconds(1)));
+        if (random.nextInt(24) == 0) {
+            table.recreate();
+            table.runTransaction(List.of(writes.drawLoad(true)));
         } else {
-            startSearch(LONG_WAIT_TIMEOUT);
+            table.runTransaction(writes.drawTransaction());
         }
-        loop.schedule(loop.drawNanos(Duration.ofMillis(300)), this::injectFault);
+    }
+
+    private SimulatedSearch createSearch(Duration waitTimeout) {
+        searches.add(new SimulatedSearch(cluster, table, waitTimeout, random.nextInt(3)));
+        return searches.getLast();
+    }
+
+    /** A search is short, so faults at uniform times would rarely meet one. One that queues outlasts its blocks' retirement. */
+    private void submitSearch() {
+        boolean hasShortTimeout = random.nextInt(4) == 0;
+        SimulatedSearch search = createSearch(hasShortTimeout ? Duration.ofSeconds(1) : LONG_WAIT_TIMEOUT);
+        if (hasShortTimeout) {
+            shortTimeoutSearches.add(search);
+        }
+        loop.schedule(random.nextInt(3) == 0 ? random.nextLong(MAX_QUEUE_DELAY.toNanos()) : 0, () -> {
+            cluster.recordSituation(
+                    Situation.SEARCH_OF_RETIRED_BLOCKS,
+                    !table.getSnapshot()
+                            .blocksById()
+                            .keySet()
+                            .containsAll(search.getSnapshot().blocksById().keySet()));
+            search.startOn(leader);
+            loop.schedule(loop.drawNanos(Duration.ofMillis(300)), this::injectFault);
+        });
     }
 
     private void injectFault() {
@@ -123,13 +201,14 @@ final class Simulation {
         }
         SimulatedWorker worker = cluster.drawWorker();
         List<SimulatedWorker> affected = List.of(worker);
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(8)) {
             case 0 -> worker.crash();
             case 1 -> worker.pause();
             case 2 -> worker.stall();
             case 3 -> worker.slowdownFactor = random.nextInt(2, 200);
             case 4 -> worker.chunks.evictChunks();
             case 5 -> loseDisk(worker);
+            case 6 -> shrinkDisk(worker);
             default -> {
                 affected = cluster.workers.stream()
                         .filter(_ -> random.nextInt(4) > 0)
@@ -142,9 +221,25 @@ final class Simulation {
                 : loop.drawNanos(Duration.ofSeconds(100));
         affected.forEach(recovering -> loop.schedule(durationNanos, () -> {
             if (!areFaultsOver) {
-                recovering.recover();
+                recoverWorker(recovering);
             }
         }));
+    }
+
+    private void recoverWorker(SimulatedWorker worker) {
+        worker.recover();
+        if (!areDisksSmall) {
+            restoreDisk(worker);
+        }
+    }
+
+    /** Leaves room for at most half as much again. */
+    private void shrinkDisk(SimulatedWorker worker) {
+        worker.blocks.diskBudgetBytes = (long) (worker.blocks.getUsedBytes() * random.nextDouble(1, 1.5));
+    }
+
+    private static void restoreDisk(SimulatedWorker worker) {
+        worker.blocks.diskBudgetBytes = SimulatedBlockService.DEFAULT_DISK_BUDGET_BYTES;
     }
 
     private void loseDisk(SimulatedWorker worker) {
@@ -159,7 +254,7 @@ final class Simulation {
     private Set<Integer> endFaults() {
         areFaultsOver = true;
         cluster.messageFaultRate = 0;
-        cluster.workers.forEach(SimulatedWorker::recover);
+        cluster.workers.forEach(this::recoverWorker);
         if (cluster.workers.size() <= REPLICATION_FACTOR || diskLossCount == REPLICATION_FACTOR - 1) {
             return Set.of();
         }
@@ -175,10 +270,10 @@ final class Simulation {
         return Set.of(worker.id);
     }
 
-    private void checkRecovery(Set<Integer> lostWorkerIds) {
-        startSearch(LONG_WAIT_TIMEOUT);
+    private void checkSearchesEnd() {
+        createSearch(LONG_WAIT_TIMEOUT).startOn(leader);
         loop.check(
-                loop.runUntil(() -> countSearches(Status.RUNNING) == 0, RECOVERY_TIMEOUT),
+                loop.pollUntil(() -> searches.stream().allMatch(SimulatedSearch::isFinished), RECOVERY_TIMEOUT),
                 "progress",
                 "searches are still running, in the phases %s",
                 searches.stream().map(SimulatedSearch::getPhase).toList());
@@ -188,38 +283,45 @@ final class Simulation {
                                 search.getStatus() != Status.TIMED_OUT || shortTimeoutSearches.contains(search)),
                 "P5",
                 "a search failed before its timeout");
-        leader.chunkMaintenance.close();
-        loop.check(
-                runUntilReplicasConverge(lostWorkerIds),
-                "progress",
-                "blocks remain under-replicated: %s, with workers %s not running",
-                table.describeReplicas(),
-                cluster.workers.stream()
-                        .filter(worker -> !worker.isRunning())
-                        .map(worker -> worker.id)
-                        .toList());
         loop.throwFirstViolation();
+        searches.forEach(search -> cluster.situations.add(
+                search.getStatus() == Status.COMPLETE ? Situation.SEARCH_COMPLETED : Situation.SEARCH_TIMED_OUT));
+        cluster.recordSituation(
+                Situation.SEARCH_WITHOUT_ROOM_TO_CLUSTER,
+                areDisksSmall
+                        && cluster.catalog.getClusteringCount() == 0
+                        && table.getAcknowledgedRows().listChunkIntervals().size() > 1);
     }
 
-    /** The replicas must stay complete for some time, during which delayed requests arrive and garbage is collected. */
-    private boolean runUntilReplicasConverge(Set<Integer> lostWorkerIds) {
+    /** The cluster must stay idle for some time, during which delayed requests arrive. */
+    private void checkMaintenanceEnds(Set<Integer> lostWorkerIds) {
+        leader.chunkMaintenance.close();
+        cluster.workers.forEach(Simulation::restoreDisk);
         long endNanos = loop.getNanos() + RECOVERY_TIMEOUT.toNanos();
-        while (loop.getNanos() < endNanos
-                && loop.runUntil(
-                        () -> table.isFullyReplicated(lostWorkerIds), Duration.ofNanos(endNanos - loop.getNanos()))) {
-            if (!loop.runUntil(() -> !table.isFullyReplicated(lostWorkerIds), Duration.ofSeconds(30))) {
-                return true;
+        Optional<String> unfinishedWork;
+        boolean wasIdle = false;
+        do {
+            loop.runFor(IDLE_PERIOD);
+            unfinishedWork = loop.getNanos() - lastCompactionNanos < IDLE_PERIOD.toNanos()
+                    ? Optional.of("compactions still start")
+                    : checker.findUnfinishedWork(lostWorkerIds);
+            if (wasIdle && unfinishedWork.isEmpty()) {
+                break;
             }
-        }
-        return false;
+            wasIdle = unfinishedWork.isEmpty();
+        } while (loop.getNanos() < endNanos);
+        loop.check(unfinishedWork.isEmpty(), "progress", "%s", unfinishedWork.orElse(""));
+        loop.throwFirstViolation();
+        cluster.recordSituation(Situation.RANGES_CLUSTERED, cluster.catalog.getClusteringCount() > 0);
+        cluster.recordSituation(Situation.BLOCKS_MERGED, cluster.catalog.getMergeCount() > 0);
     }
 
-    private void checkDurabilityPeriodically() {
-        table.checkDurability();
-        loop.schedule(Duration.ofMillis(500).toNanos(), this::checkDurabilityPeriodically);
-    }
-
-    private long countSearches(Status status) {
-        return searches.stream().filter(search -> search.getStatus() == status).count();
+    private void runPeriodicTasks() {
+        cluster.workers.forEach(SimulatedWorker::sendHeartbeat);
+        checker.checkDurability();
+        searches.stream()
+                .filter(search -> !search.isFinished())
+                .forEach(search -> checker.checkReplicas(search.getSnapshot().getBlocks(), "P4"));
+        loop.schedule(Duration.ofMillis(500).toNanos(), this::runPeriodicTasks);
     }
 }

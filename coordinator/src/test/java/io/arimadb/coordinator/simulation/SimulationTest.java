@@ -22,9 +22,15 @@ class SimulationTest {
                 .mapToObj(seed -> runSeed(seed, PlantedFault.NONE))
                 .toList();
 
-        assertThat(outcomes).allMatch(outcome -> outcome.completeSearchCount() > 0);
+        assertThat(outcomes).allMatch(outcome -> outcome.situations().contains(Situation.SEARCH_COMPLETED));
         if (SEED_COUNT >= 1000) {
-            assertThat(outcomes).anyMatch(outcome -> outcome.timedOutSearchCount() > 0);
+            for (Situation situation : Situation.values()) {
+                assertThat(outcomes.stream()
+                                .filter(outcome -> outcome.situations().contains(situation))
+                                .count())
+                        .as("seeds that reach %s", situation)
+                        .isGreaterThanOrEqualTo(10);
+            }
             assertThat(outcomes).anyMatch(outcome -> outcome.workerCount() == 1000);
         }
     }

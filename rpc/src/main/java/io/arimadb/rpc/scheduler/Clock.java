@@ -1,7 +1,6 @@
 package io.arimadb.rpc.scheduler;
 
 import com.google.common.util.concurrent.ListenableFuture;
-import java.util.concurrent.Future;
 
 /** Monotonic time and timers, which a simulation replaces. Thread-safe. */
 public interface Clock {
@@ -12,5 +11,5 @@ public interface Clock {
     ListenableFuture<?> startTimer(long delayNanos);
 
     /** Is called before a thread waits for {@code future}. Virtual time, unlike real time, must then be advanced. */
-    default void advanceUntilDone(Future<?> future) {}
+    default void advanceUntilDone(ListenableFuture<?> future) {}
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.scheduler.QuorumJob.Candidate;
@@ -98,10 +99,19 @@ public final class Scheduler {
                 .map(input -> startBlockingCall(() -> function.apply(input)))
                 .toList();
         try {
-            return await(Futures.allAsList(calls));
+            // Futures.allAsList would log every failure after the first as severe.
+            Futures.inCompletionOrder(calls).forEach(this::await);
+            return calls.stream().map(Future::resultNow).toList();
         } finally {
             calls.forEach(call -> call.cancel(true));
         }
+    }
+
+    /** Waits for {@code future}, and cancels it if the calling thread is interrupted. */
+    @CanIgnoreReturnValue
+    public <T> T await(ListenableFuture<T> future) {
+        clock.advanceUntilDone(future);
+        return Blocking.awaitOrCancel(future);
     }
 
     /** Runs {@code call} on the executor. Canceling the future interrupts it. */
@@ -162,12 +172,6 @@ public final class Scheduler {
 
     ArimadbException decodeFailure(Throwable failure) {
         return failureDecoder.apply(failure);
-    }
-
-    /** Waits for {@code future} by the scheduler's clock, and cancels it if the calling thread is interrupted. */
-    public <T> T await(Future<T> future) {
-        clock.advanceUntilDone(future);
-        return Blocking.awaitOrCancel(future);
     }
 
     private <T> T callAnyCandidate(List<Candidate<T>> candidates, Duration hedgeDelay) {
