@@ -116,6 +116,10 @@ public final class CheckCommand implements Callable<Integer> {
             System.out.println(Instant.now() + " tables loaded; clients started");
             workload.runClients();
             System.out.println(Instant.now() + " clients stopped; checking");
+            if (!workload.waitForClustering()) {
+                System.out.println(
+                        "This run shows nothing about clustering, which needs --rows of at least 40 times chunk_rows.");
+            }
             return HistoryChecker.checkHistory(workload.finishHistory(), connection.getEndpoint(), true);
         }
     }

@@ -14,6 +14,7 @@ public enum FaultKind {
     FOREIGN_WORKER,
     COPIED_WORKER,
     DECOMMISSION,
+    CLUSTERING,
     SLOW_READ,
     DELETE;
 

@@ -1,5 +1,6 @@
 package io.arimadb.testing.fault;
 
+import com.google.common.base.Verify;
 import com.google.common.base.VerifyException;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
@@ -72,7 +73,7 @@ public final class FaultRun {
                 HeapAuditor auditor = new HeapAuditor(cluster);
                 Workload workload = new Workload(cluster.getEndpoint(), options)) {
             FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());
-            FaultSchedule schedule = new FaultSchedule(target, workload, faults.kinds(), options.seed());
+            FaultSchedule schedule = new FaultSchedule(target, workload, faults.kinds(), options);
             AtomicBoolean isInjecting = new AtomicBoolean(true);
             Future<?> clients = CompletableFuture.runAsync(
                     () -> workload.runClientsWhile(isInjecting::get), Thread::startVirtualThread);
@@ -82,6 +83,9 @@ public final class FaultRun {
                 Blocking.await(clients);
                 // A restart would hide a hang, so progress is checked before it, and durability after it.
                 workload.finishHistory();
+                Verify.verify(
+                        faults.installation() != null || workload.waitForClustering(),
+                        "the run has not clustered its largest table");
                 schedule.replaceDisksAndRestart();
             } catch (VerifyException | ArimadbException e) {
                 LOG.warn("The run has failed: {}", e.getMessage());

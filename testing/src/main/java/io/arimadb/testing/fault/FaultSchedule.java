@@ -7,6 +7,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.history.ScriptedClient;
 import io.arimadb.testing.history.Workload;
+import io.arimadb.testing.history.WorkloadOptions;
 import io.arimadb.testing.history.WorkloadTable;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -34,16 +35,18 @@ final class FaultSchedule {
     private final FaultTarget target;
     private final Workload workload;
     private final List<FaultKind> kinds;
+    private final int rowCount;
     private final SplittableRandom seeds;
     private final RandomGenerator kindRandom;
     private final List<WorkloadTable> earlyTables;
 
     /** Must precede the workload's clients. */
-    FaultSchedule(FaultTarget target, Workload workload, List<FaultKind> kinds, long seed) {
+    FaultSchedule(FaultTarget target, Workload workload, List<FaultKind> kinds, WorkloadOptions options) {
+        rowCount = options.rowCount();
         this.target = target;
         this.workload = workload;
         this.kinds = kinds;
-        seeds = new SplittableRandom(~seed);
+        seeds = new SplittableRandom(~options.seed());
         kindRandom = seeds.split();
         try (ScriptedClient client = workload.openScriptedClient(kindRandom)) {
             earlyTables = Stream.generate(client::createTable)
@@ -106,6 +109,7 @@ final class FaultSchedule {
                 case FOREIGN_WORKER ->
                     new WorkerIdentityFaults(target, client, random).startForeignWorkers(earlyTables);
                 case COPIED_WORKER -> new WorkerIdentityFaults(target, client, random).startCopiedWorkers();
+                case CLUSTERING -> new ClusteringFaults(target, client, random).interruptClustering(rowCount);
                 case SLOW_READ -> readDuringCompaction(client);
                 case DELETE -> client.compareDeletions();
                 case CRASH -> throw new AssertionError(kind);

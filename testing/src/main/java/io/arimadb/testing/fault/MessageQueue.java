@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.Blocking;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
@@ -31,6 +32,11 @@ final class MessageQueue {
                 (isClosed ? lossAction : delivery).run();
             }
         });
+    }
+
+    /** Delays the later messages until {@code release} is done. */
+    void holdUntil(Future<?> release) {
+        executor.execute(() -> Blocking.await(release));
     }
 
     boolean shouldDuplicate() {

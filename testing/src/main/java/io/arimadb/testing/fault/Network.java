@@ -4,9 +4,11 @@ import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,23 @@ final class Network implements AutoCloseable {
     private final Map<Route, Server> proxies = new HashMap<>();
     private volatile NetworkFault fault = NetworkFault.NONE;
 
+    private volatile @Nullable HeldCalls heldCalls;
+
+    NetworkFault getFault() {
+        return fault;
+    }
+
+    /** Holds the requests of {@code method}, in place of those of any other, until the result is closed. */
+    HeldCalls holdCalls(MethodDescriptor<?, ?> method) {
+        HeldCalls held = new HeldCalls(method);
+        heldCalls = held;
+        return held;
+    }
+
+    Optional<HeldCalls> getHeldCalls() {
+        return Optional.ofNullable(heldCalls);
+    }
+
     void setFault(NetworkFault newFault) {
         fault = newFault;
     }
@@ -45,8 +64,7 @@ final class Network implements AutoCloseable {
         NodeAddress address = new NodeAddress(LocalCluster.HOST, boundPort);
         return proxies.computeIfAbsent(
                         new Route(source, boundPort),
-                        _ -> new RpcProxy(source, target, () -> channels.getChannel(address), () -> fault)
-                                .startServer())
+                        _ -> new RpcProxy(source, target, () -> channels.getChannel(address), this).startServer())
                 .getPort();
     }
 }

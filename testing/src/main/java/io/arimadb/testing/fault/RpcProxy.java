@@ -43,13 +43,13 @@ final class RpcProxy extends HandlerRegistry {
     private final @Nullable NodeSpec source;
     private final NodeSpec target;
     private final Supplier<Channel> channel;
-    private final Supplier<NetworkFault> fault;
+    private final Network network;
 
-    RpcProxy(@Nullable NodeSpec source, NodeSpec target, Supplier<Channel> channel, Supplier<NetworkFault> fault) {
+    RpcProxy(@Nullable NodeSpec source, NodeSpec target, Supplier<Channel> channel, Network network) {
         this.source = source;
         this.target = target;
         this.channel = channel;
-        this.fault = fault;
+        this.network = network;
     }
 
     Server startServer() {
@@ -77,12 +77,14 @@ final class RpcProxy extends HandlerRegistry {
             InetSocketAddress peer =
                     (InetSocketAddress) requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
             String caller = source == null ? NetworkFault.UNKNOWN_NODE + peer.getPort() : source.getName();
+            MessageQueue requests = new MessageQueue(caller, target.getName(), network::getFault);
+            network.getHeldCalls().ifPresent(held -> held.interceptCall(methodName, target, requests));
             return new ProxiedCall(
                     call,
                     headers,
                     () -> channel.get().newCall(method, CallOptions.DEFAULT),
-                    new MessageQueue(caller, target.getName(), fault),
-                    new MessageQueue(target.getName(), caller, fault));
+                    requests,
+                    new MessageQueue(target.getName(), caller, network::getFault));
         });
     }
 }

@@ -1,6 +1,5 @@
 package io.arimadb.testing.history;
 
-import com.google.common.hash.Hashing;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkBoundaries;
 import java.util.Arrays;
@@ -9,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Rows of a table {@code (ts, value)}, sorted by key. NaN stands for NULL. */
+/** The times and values of a table, sorted by key. NaN stands for NULL. */
 final class Rows {
     private final long[] keys;
     private final double[] values;
@@ -45,29 +44,18 @@ final class Rows {
         return rows;
     }
 
-    /** The sum of these hashes is a checksum that does not depend on the order of the rows. */
-    static long hashRow(long key, double value) {
-        return Hashing.murmur3_128()
-                .newHasher()
-                .putLong(key)
-                .putDouble(value)
-                .hash()
-                .asLong();
-    }
-
     int getCount() {
         return count;
     }
 
     long computeChecksum() {
         return IntStream.range(0, count)
-                .mapToLong(index -> hashRow(keys[index], values[index]))
+                .mapToLong(index -> getRow(index).computeHash())
                 .sum();
     }
 
-    /** Returns the key and value, separated by a comma. */
-    String formatRow(int index) {
-        return keys[index] + "," + (Double.isNaN(values[index]) ? "NULL" : Double.toString(values[index]));
+    StoredRow getRow(int index) {
+        return StoredRow.create(keys[index], values[index]);
     }
 
     /** Returns the row counts of the chunks of {@code series}, which was selected from these rows. */

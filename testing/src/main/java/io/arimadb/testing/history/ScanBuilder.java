@@ -13,12 +13,11 @@ final class ScanBuilder {
         this.table = table;
     }
 
-    /** {@code value} is NaN for NULL. */
-    void addRow(int key, double value) {
-        checksum += Rows.hashRow(key, value);
+    void addRow(StoredRow row) {
+        checksum += row.computeHash();
         rowCount++;
-        if (key < 0) {
-            changeIds.add(-key);
+        if (row.key() < 0) {
+            changeIds.add(Math.toIntExact(-row.key()));
         }
     }
 

@@ -28,7 +28,7 @@ public final class ScriptedClient implements AutoCloseable {
         void sendRows(SqlSession session, String table, Rows rows) throws SQLException;
     }
 
-    private record TableRow(String table, int key, double value) {}
+    private record TableRow(String table, StoredRow row) {}
 
     private final Endpoint endpoint;
     private final TableNames names;
@@ -76,6 +76,11 @@ public final class ScriptedClient implements AutoCloseable {
         });
     }
 
+    /** Waits until {@code table}, which must have many chunks, is clustered. */
+    public void waitForClustering(WorkloadTable table) {
+        client.waitForClustering(table);
+    }
+
     /** Runs {@code fault} before the COMMIT of a transaction whose blocks, on many workers, are already written. */
     public void insertAround(Runnable fault) {
         writeTable(WorkloadOptions.MIN_ROW_COUNT, (session, table, rows) -> {
@@ -85,8 +90,7 @@ public final class ScriptedClient implements AutoCloseable {
                         rows,
                         block * rows.getCount() / TRANSACTION_BLOCK_COUNT,
                         (block + 1) * rows.getCount() / TRANSACTION_BLOCK_COUNT);
-                // A read flushes the transaction's rows to a block.
-                session.executeStatement("SELECT count(*) FROM " + table);
+                session.flushBlock(table);
             }
             fault.run();
         });
@@ -112,7 +116,7 @@ public final class ScriptedClient implements AutoCloseable {
             session.executeStatement("""
                     BEGIN READ ONLY;
                     DECLARE both_tables CURSOR FOR
-                    SELECT '%1$s', ts, value FROM %1$s UNION ALL SELECT '%2$s', ts, value FROM %2$s
+                    SELECT '%1$s', * FROM %1$s UNION ALL SELECT '%2$s', * FROM %2$s
                     """.formatted(first.getName(), second.getName()));
             Verify.verify(fetchRows(session, 1, scans), "%s is empty", first.getName());
             // The first row shows that the statement has its snapshot.
@@ -176,10 +180,8 @@ public final class ScriptedClient implements AutoCloseable {
     private static boolean fetchRows(SqlSession session, int rowCount, Map<String, ScanBuilder> scans)
             throws SQLException {
         List<TableRow> rows = session.executeQuery(
-                "FETCH " + rowCount + " FROM both_tables",
-                row -> new TableRow(
-                        row.getString(1), row.getInt(2), row.getObject(3) == null ? Double.NaN : row.getDouble(3)));
-        rows.forEach(row -> requireNonNull(scans.get(row.table())).addRow(row.key(), row.value()));
+                "FETCH " + rowCount + " FROM both_tables", row -> new TableRow(row.getString(1), StoredRow.read(row)));
+        rows.forEach(row -> requireNonNull(scans.get(row.table())).addRow(row.row()));
         return !rows.isEmpty();
     }
 

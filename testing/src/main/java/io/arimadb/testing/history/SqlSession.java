@@ -3,7 +3,6 @@ package io.arimadb.testing.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import io.arimadb.cli.client.Client;
@@ -31,6 +30,8 @@ final class SqlSession implements AutoCloseable {
     static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(4);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    static final int LOAD_BLOCK_COUNT = 4;
+
     private static final int COPY_BUFFER_LENGTH = 1 << 16;
     /** A prime above any row count, so that its multiples permute the row indexes. */
     private static final long SHUFFLE_STRIDE = 2_654_435_761L;
@@ -111,16 +112,29 @@ final class SqlSession implements AutoCloseable {
         return getClient().executeUpdate(sql);
     }
 
-    /** Creates and loads {@code table} in one transaction. */
+    /** Creates and loads {@code table} in one transaction, as several blocks that each span all its keys. */
     void createTable(String table, Rows rows) throws SQLException {
         beginTable(table);
-        copyRows(table, rows);
+        for (long block = 0; block < LOAD_BLOCK_COUNT; block++) {
+            startCopy(
+                            table,
+                            rows,
+                            block * rows.getCount() / LOAD_BLOCK_COUNT,
+                            (block + 1) * rows.getCount() / LOAD_BLOCK_COUNT)
+                    .endCopy();
+            flushBlock(table);
+        }
         executeStatement("COMMIT");
+    }
+
+    /** A read writes the open transaction's rows to a block. */
+    void flushBlock(String table) throws SQLException {
+        executeStatement("SELECT count(*) FROM " + table);
     }
 
     /** Begins a transaction and creates {@code table} in it. */
     void beginTable(String table) throws SQLException {
-        executeStatement("BEGIN; CREATE TABLE " + table + " (ts bigint, value double precision)");
+        executeStatement("BEGIN; CREATE TABLE " + table + " (" + StoredRow.COLUMNS + ")");
     }
 
     void insertRows(String table, Rows rows) throws SQLException {
@@ -129,7 +143,7 @@ final class SqlSession implements AutoCloseable {
 
     void insertRows(String table, Rows rows, int startIndex, int endIndex) throws SQLException {
         executeStatement(IntStream.range(startIndex, endIndex)
-                .mapToObj(rows::formatRow)
+                .mapToObj(index -> rows.getRow(index).formatLiterals())
                 .collect(joining("),(", "INSERT INTO " + table + " VALUES (", ")")));
     }
 
@@ -139,13 +153,20 @@ final class SqlSession implements AutoCloseable {
 
     /** Sends the rows out of key order, and leaves the COPY open. */
     CopyIn startCopy(String table, Rows rows) throws SQLException {
-        CopyIn copy = getClient().getCopyManager().copyIn("COPY " + table + " FROM STDIN (FORMAT csv, NULL 'NULL')");
+        return startCopy(table, rows, 0, rows.getCount());
+    }
+
+    /** Sends a range of the shuffled rows. */
+    private CopyIn startCopy(String table, Rows rows, long startIndex, long endIndex) throws SQLException {
+        CopyIn copy = getClient().getCopyManager().copyIn("COPY " + table + " FROM STDIN " + StoredRow.COPY_OPTIONS);
         StringBuilder buffer = new StringBuilder();
-        for (int index = 1; index <= rows.getCount(); index++) {
-            buffer.append(rows.formatRow((int) (index * SHUFFLE_STRIDE % rows.getCount())))
+        for (long index = startIndex + 1; index <= endIndex; index++) {
+            buffer.append(rows.getRow((int) (index * SHUFFLE_STRIDE % rows.getCount()))
+                            .formatLiterals())
                     .append('\n');
-            if (buffer.length() >= COPY_BUFFER_LENGTH || index == rows.getCount()) {
-                copy.writeToCopy(buffer.toString().getBytes(UTF_8), 0, buffer.length());
+            if (buffer.length() >= COPY_BUFFER_LENGTH || index == endIndex) {
+                byte[] bytes = buffer.toString().getBytes(UTF_8);
+                copy.writeToCopy(bytes, 0, bytes.length);
                 buffer.setLength(0);
             }
         }
@@ -157,13 +178,10 @@ final class SqlSession implements AutoCloseable {
         CopyManager copyManager = getClient().getCopyManager();
         long start = Interval.readClock();
         String source = ordered ? "(SELECT * FROM " + table + " ORDER BY ts)" : table;
-        CopyOut copy = copyManager.copyOut("COPY " + source + " TO STDOUT (FORMAT csv)");
+        CopyOut copy = copyManager.copyOut("COPY " + source + " TO STDOUT " + StoredRow.COPY_OPTIONS);
         ScanBuilder scan = new ScanBuilder(table);
         for (byte[] bytes = copy.readFromCopy(); bytes != null; bytes = copy.readFromCopy()) {
-            List<String> fields = Splitter.on(',').trimResults().splitToList(new String(bytes, UTF_8));
-            scan.addRow(
-                    Integer.parseInt(fields.getFirst()),
-                    fields.getLast().isEmpty() ? Double.NaN : Double.parseDouble(fields.getLast()));
+            scan.addRow(StoredRow.parseLine(new String(bytes, UTF_8)));
         }
         return scan.buildScan(Interval.measureFrom(start));
     }

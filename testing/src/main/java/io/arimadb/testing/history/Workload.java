@@ -75,6 +75,13 @@ public final class Workload implements AutoCloseable {
         events.add(new Event.Timeout("", message));
     }
 
+    /** Requires the largest table to become clustered. Returns false if it does not, or has too few chunks to tell. */
+    public boolean waitForClustering() {
+        try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {
+            return client.waitForClustering(tables.getFirst());
+        }
+    }
+
     /** Requires a commit, a search and a scan to succeed on every table, and every search to finish. */
     public History finishHistory() {
         try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {

@@ -2,7 +2,9 @@ package io.arimadb.testing.history;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.common.Blocking;
 import java.sql.SQLException;
@@ -19,6 +21,13 @@ import java.util.random.RandomGenerator;
 final class WorkloadClient implements AutoCloseable {
     /** Shorter than most faults, so that some outcomes stay unknown and the clients remain active during faults. */
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** Exceeds the blocks of a load, plus the small ones that merging leaves. */
+    private static final int MIN_CLUSTERED_BLOCK_COUNT = 32;
+
+    private record BlockCount(int actual, int minimum) {}
 
     private enum Ending {
         AUTOCOMMIT,
@@ -84,6 +93,39 @@ final class WorkloadClient implements AutoCloseable {
 
     void scanTableWithRetries(String table) {
         session.sendWithRetries(table, () -> recordEvent(session.scanTable(table, false)));
+    }
+
+    /**
+     * Waits until the table has a block for each chunk, which only clustering can give it. Returns false at once if it has
+     * too few chunks to tell.
+     */
+    @CanIgnoreReturnValue
+    boolean waitForClustering(WorkloadTable table) {
+        String name = table.getName();
+        String sql =
+                "SELECT block_count, chunk_rows FROM arimadb_tables, arimadb_cluster WHERE table_name = '" + name + "'";
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
+            BlockCount count = session.sendWithRetries(
+                            name,
+                            () -> session.executeQuery(
+                                            sql,
+                                            row -> new BlockCount(
+                                                    row.getInt(1), table.countCertainRows() / row.getInt(2)))
+                                    .getFirst())
+                    .orElse(new BlockCount(0, 0));
+            if (count.minimum < MIN_CLUSTERED_BLOCK_COUNT || count.actual >= count.minimum) {
+                return count.minimum >= MIN_CLUSTERED_BLOCK_COUNT;
+            }
+            if (stopwatch.elapsed().compareTo(SqlSession.PROGRESS_TIMEOUT) >= 0) {
+                recorder.accept(new Event.Timeout(
+                        name,
+                        "the table is not clustered: it has %d blocks, expected at least %d"
+                                .formatted(count.actual, count.minimum)));
+                return false;
+            }
+            Blocking.sleep(POLL_INTERVAL);
+        }
     }
 
     /** Retries with one {@code request_id}. Returns empty if the table is gone. */

@@ -52,6 +52,16 @@ public final class WorkloadTable {
         return name;
     }
 
+    /** Returns the number of rows that no change of unknown outcome can have deleted. */
+    synchronized int countCertainRows() {
+        RangeSet<Integer> excludedKeys = TreeRangeSet.create(missingKeys);
+        excludedKeys.addAll(lockedKeys);
+        return endKey
+                - excludedKeys.asRanges().stream()
+                        .mapToInt(keys -> keys.upperEndpoint() - keys.lowerEndpoint())
+                        .sum();
+    }
+
     synchronized Change createInitialChange(RandomGenerator random) {
         return lockChange(Change.Kind.APPEND, List.of(Range.closedOpen(0, initialRowCount)), random);
     }

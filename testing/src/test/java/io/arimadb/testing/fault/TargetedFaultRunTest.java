@@ -18,6 +18,7 @@ class TargetedFaultRunTest {
             FaultKind.SNAPSHOT,
             FaultKind.STALLED_DISK,
             FaultKind.FULL_DISK,
+            FaultKind.CLUSTERING,
             FaultKind.DECOMMISSION);
 
     @Test
