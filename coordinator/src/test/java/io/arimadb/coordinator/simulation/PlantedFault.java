@@ -17,8 +17,8 @@ enum PlantedFault {
     WRITE_ACKNOWLEDGED_BEFORE_SYNC("P7"),
     COPY_ACKNOWLEDGED_WITHOUT_WRITE("P7"),
     SORT_ACKNOWLEDGED_BEFORE_SYNC("P7"),
-    /** Resurrects deleted rows. */
-    SORT_IGNORES_TOMBSTONES("P7"),
+    /** Resurrects deleted rows. A search may read them before they are committed. */
+    SORT_IGNORES_TOMBSTONES("P[57]"),
     /** Duplicates rows: clustering adds its blocks without the tombstone that hides their sources. */
     REPLACED_RANGES_STAY_VISIBLE("P7"),
     /** Loses rows: clustering also hides the writes that were committed while it ran. */
@@ -31,6 +31,7 @@ enum PlantedFault {
     CLUSTERING_COMMITS_NOTHING("progress"),
     RETIRED_BLOCKS_NOT_RELEASED("progress");
 
+    /** A regular expression. */
     final String violatedInvariant;
 
     PlantedFault(String violatedInvariant) {

@@ -44,7 +44,7 @@ class SimulationTest {
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void detectsAPlantedFault(PlantedFault fault) {
         assertThatThrownBy(() -> LongStream.range(0, 190).forEach(seed -> runSeed(seed, fault)))
-                .hasMessageContaining(fault.violatedInvariant + " violated");
+                .hasMessageFindingMatch(fault.violatedInvariant + " violated");
     }
 
     private static List<Long> computeDigests() {
