@@ -1,6 +1,7 @@
 package io.arimadb.common;
 
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 
@@ -27,6 +28,11 @@ public final class BudgetedCache implements AutoCloseable {
     /** Concurrent callers with an equal {@code key} share one computation, whose result takes {@code byteCount}. */
     public Object getValue(Object key, long byteCount, Supplier<?> computation) {
         return findEntry(key, byteCount + ENTRY_BYTES).value.get(computation);
+    }
+
+    /** Returns the value of {@code key} if it has been computed and is still kept. */
+    public synchronized Optional<Object> findValue(Object key) {
+        return Optional.ofNullable(entries.get(key)).flatMap(entry -> entry.value.findValue());
     }
 
     @Override

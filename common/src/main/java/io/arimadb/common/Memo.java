@@ -1,5 +1,6 @@
 package io.arimadb.common;
 
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 public final class Memo<T> {
     private final Semaphore lock = new Semaphore(1);
     private volatile @Nullable T value;
+
+    /** Returns the value if it has been computed. */
+    Optional<T> findValue() {
+        return Optional.ofNullable(value);
+    }
 
     /** If a computation fails or is canceled, the next waiting caller runs its own. */
     public T get(Supplier<? extends T> computation) {

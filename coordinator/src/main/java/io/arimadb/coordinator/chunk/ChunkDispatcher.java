@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
+import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
@@ -32,6 +33,10 @@ public final class ChunkDispatcher implements AutoCloseable {
         this.cluster = cluster;
         this.placement = new ChunkPlacement(cluster, registry, sortedRanges);
         this.treeMergeWorkerCount = treeMergeWorkerCount;
+    }
+
+    public ChunkClient getClient() {
+        return cluster.client();
     }
 
     public Scheduler getScheduler() {
@@ -70,7 +75,7 @@ public final class ChunkDispatcher implements AutoCloseable {
             }
 
             @Override
-            public void acceptResponse(ProcessChunksResponse response) {
+            public void acceptResponse(int workerId, ProcessChunksResponse response) {
                 response.getResultsList().forEach(result -> results[result.getIndex()] = result);
             }
 

@@ -20,8 +20,8 @@ public interface ChunkJob {
     /** Returns the request for one worker's ascending {@code indexes}, or for a prefix of them. Called concurrently. */
     ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 
-    /** Takes the results of a response. Some may be for chunks that are done already. */
-    void acceptResponse(ProcessChunksResponse response);
+    /** Takes the results of a worker's response. Some may be for chunks that are done already. */
+    void acceptResponse(int workerId, ProcessChunksResponse response);
 
     boolean isDone(int index);
 }

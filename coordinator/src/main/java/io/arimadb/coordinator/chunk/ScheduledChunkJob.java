@@ -159,7 +159,7 @@ final class ScheduledChunkJob implements Job {
 
         @Override
         public void acceptResult(ProcessChunksResponse response, long elapsedNanos) {
-            job.acceptResponse(response);
+            job.acceptResponse(getWorkerId(), response);
             // A duplicate of another pass's reply can name any index.
             response.getMissingIndexesList().stream()
                     .filter(assignment.indexes()::contains)
@@ -167,7 +167,9 @@ final class ScheduledChunkJob implements Job {
             if (response.getMissingIndexesCount() > 0) {
                 countRetries();
             }
-            if (!isStraggler && assignment.indexes().stream().anyMatch(job::isDone)) {
+            if (!isStraggler
+                    && !response.getIsCached()
+                    && assignment.indexes().stream().anyMatch(job::isDone)) {
                 hedgePolicy.recordCompletion(work, elapsedNanos);
             }
         }

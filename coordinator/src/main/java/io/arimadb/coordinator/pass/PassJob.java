@@ -66,7 +66,7 @@ final class PassJob implements ChunkJob {
 
     /** Takes all nodes or none, since a node may have started from the state that another ended with. */
     @Override
-    public void acceptResponse(ProcessChunksResponse response) {
+    public void acceptResponse(int workerId, ProcessChunksResponse response) {
         if (!response.getPassId().equals(passId)) {
             return;
         }

@@ -44,10 +44,12 @@ class PassJobTest {
                 rowCount,
                 List.of(new TaskResult(new double[1], List.of(new double[0]))));
 
-        job.acceptResponse(ProcessChunksResponse.newBuilder()
-                .setPassId(createPassId(epoch, passNumber))
-                .addNodes(node.toMessage())
-                .build());
+        job.acceptResponse(
+                0,
+                ProcessChunksResponse.newBuilder()
+                        .setPassId(createPassId(epoch, passNumber))
+                        .addNodes(node.toMessage())
+                        .build());
 
         assertThat(job.isDone(0)).as(name).isEqualTo(isAccepted);
     }
@@ -64,9 +66,9 @@ class PassJobTest {
                 new MergeTree(),
                 _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
 
-        job.acceptResponse(createResponse(1));
+        job.acceptResponse(0, createResponse(1));
         assertThat(job.selectRunnable(List.of(0, 2, 3, 4))).containsExactly(0);
-        job.acceptResponse(createResponse(0));
+        job.acceptResponse(0, createResponse(0));
         assertThat(job.selectRunnable(List.of(2, 3, 4))).containsExactly(2, 3);
     }
 
