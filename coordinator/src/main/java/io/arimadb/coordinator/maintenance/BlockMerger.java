@@ -74,7 +74,7 @@ record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
         List<Integer> holderIds =
                 listLiveReplicas(Collections.max(sources, Comparator.comparingLong(BlockEntry::rowCount)));
         BlockTarget target = placement.chooseTarget(
-                id, holderIds.stream().filter(placement::isPreferred).toList());
+                id, holderIds.stream().filter(placement::isPreferred).toList(), 0);
         CompactBlocksRequest.Builder request = CompactBlocksRequest.newBuilder()
                 .setTarget(target)
                 .setTombstones(BlockMessages.toMessage(table.selectTombstones(sources, KeyRangeSet.ALL)));

@@ -24,9 +24,6 @@ final class ClusteringPlanner {
     private static final int MIN_TOLERATED_TOMBSTONE_COUNT = 16;
     private static final int MAX_LATER_BLOCK_COUNT = 32;
 
-    /** Keeps the catalog record of one compaction under its limit. */
-    private static final int MAX_RANGE_COUNT = 1 << 15;
-
     private final TableSnapshot table;
     private final long minRowCount;
     private final List<TableRange> ranges;
@@ -46,7 +43,7 @@ final class ClusteringPlanner {
                 BaseBlocks.findBaseBlocks(table, Lists.transform(intervals, CountedInterval::range));
         ranges = intervals.stream()
                 .map(interval ->
-                        new TableRange(interval.range(), interval.rowCount(), baseBlocks.get(interval.range())))
+                        new TableRange(interval.range(), interval.rowCount(), baseBlocks.get(interval.range()), false))
                 .toList();
         Set<BlockEntry> bases = Set.copyOf(baseBlocks.values());
         otherBlocks = table.getBlocks().stream()
@@ -96,7 +93,6 @@ final class ClusteringPlanner {
         return ranges.stream()
                 .filter(range -> range.rowCount() > 0)
                 .filter(range -> hasManyAddedRows(range) || hasManyDeletions(range) || hasManyLaterBlocks(range))
-                .limit(MAX_RANGE_COUNT)
                 .toList();
     }
 

@@ -31,6 +31,15 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
     /** Clustering leaves this part of each disk budget to users' writes. */
     private static final double MIN_FREE_DISK_FRACTION = 0.2;
 
+    /** Keeps the catalog record of one compaction under its limit. */
+    private static final int MAX_RANGE_COUNT = 1 << 15;
+
+    /**
+     * The number of replica groups that a worker's run is divided among. More groups spread a lost or slow worker's chunks over
+     * more others, and multiply the chance that a simultaneous loss of machines takes all copies of a block (journal/placement.md).
+     */
+    private static final int GROUPING_COUNT = Integer.getInteger("arimadb.replicaGroupings", 1);
+
     /**
      * Returns those of {@code chosen} that the disks have room for, by worker. The old blocks of ranges that are not placed
      * are freed only once all of those ranges are rewritten, so they are taken together or not at all.
@@ -44,17 +53,22 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
                         allRanges, chosen.stream().filter(TableRange::isPlaced).toList()));
     }
 
-    /** Returns the replicas of the block that {@code workerId} has sorted {@code range} into, and spares. */
-    BlockTarget chooseTarget(BlockId id, TableRange range, int workerId) {
+    /**
+     * Returns the replicas of the block that {@code workerId} has sorted {@code range} into, and spares.
+     *
+     * @param position of the range among that worker's, from 0 to below 1
+     */
+    BlockTarget chooseTarget(BlockId id, TableRange range, int workerId, double position) {
         return placement.chooseTarget(
-                id, Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)));
+                id, Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)), (int)
+                        (position * GROUPING_COUNT));
     }
 
     private Map<Integer, List<TableRange>> balanceRanges(List<TableRange> allRanges, List<TableRange> chosen) {
         Map<Integer, Long> rowCounts = new TreeMap<>();
         workers.forEach(worker -> rowCounts.put(worker.id(), 0L));
         Map<Integer, List<TableRange>> assigned = new TreeMap<>();
-        Set<TableRange> chosenSet = Set.copyOf(chosen);
+        Set<TableRange> chosenSet = Set.copyOf(chosen.subList(0, Math.min(chosen.size(), MAX_RANGE_COUNT)));
         Deque<TableRange> unplaced = new ArrayDeque<>();
         for (TableRange range : allRanges) {
             Optional<Integer> workerId = range.getWorkerIds(state).stream()
@@ -99,7 +113,7 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
             for (TableRange range : ranges) {
                 List<Integer> replicas = replicasByBase.computeIfAbsent(
                         range.getWorkerIds(state),
-                        _ -> chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
+                        _ -> chooseTarget(new BlockId(0, 0), range, workerId, 0).getReplicaWorkerIdsList());
                 double byteCount = bytesPerRow * range.rowCount();
                 if (replicas.stream().allMatch(id -> freeBytes.getOrDefault(id, 0.0) >= byteCount)) {
                     replicas.forEach(id -> freeBytes.merge(id, -byteCount, Double::sum));

@@ -28,7 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has workers sort ranges into blocks on their own disks. A task is a range, and an attempt is a batch of them. A worker
- * that has finished its own ranges takes unplaced ones from the end of the longest queue, so slow machines sort less.
+ * that has finished its own ranges takes unsorted ones from the end of the longest queue, so slow machines sort less.
  */
 final class RangeSortJob implements Job {
     /** A batch has enough rows for each source to send a message of a few hundred kilobytes. */
@@ -49,6 +49,9 @@ final class RangeSortJob implements Job {
     private static final long FIRST_HEDGE_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
     private static final int HEDGE_DELAY_FACTOR = 4;
 
+    /** A worker keeps its ranges through failures for this long. A source may be the cause, and the placement is lasting. */
+    private static final long FAILURE_TOLERANCE_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final ChunkCluster cluster;
     private final TableSnapshot table;
     private final long transactionId;
@@ -57,6 +60,9 @@ final class RangeSortJob implements Job {
     private final List<Integer> plannedWorkerIds = new ArrayList<>();
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentSkipListMap<>();
     private final Multiset<Integer> busyWorkerIds = HashMultiset.create();
+    /** The time from which each worker that failed or straggled gets no ranges, until it completes an attempt. */
+    private final Map<Integer, Long> exclusionNanosByWorker = new HashMap<>();
+
     private final LongAdder fetchedByteCount = new LongAdder();
     private @Nullable BlockSources sources;
     private int blockCount;
@@ -78,9 +84,10 @@ final class RangeSortJob implements Job {
         });
     }
 
-    /** Returns the blocks that have been sorted so far, each with its one replica. */
+    /** Returns the blocks that have been sorted so far, in key order, each with its one replica. */
     Map<TableRange, WrittenBlock> getSortedBlocks() {
-        Map<TableRange, WrittenBlock> blocks = new LinkedHashMap<>();
+        Map<TableRange, WrittenBlock> blocks =
+                new TreeMap<>(Comparator.comparingLong(range -> range.keys().firstKey()));
         blocksByIndex.forEach((index, block) -> blocks.put(ranges.get(index), block));
         return blocks;
     }
@@ -103,11 +110,11 @@ final class RangeSortJob implements Job {
     public List<SortAttempt> assignTasks(List<Integer> indexes, JobState state) {
         Map<Integer, WorkerStatus> workers = new TreeMap<>();
         cluster.membership().getWorkers().stream()
-                .filter(worker ->
-                        worker.isWritable() && !state.getAvoidedWorkerIds().contains(worker.id()))
+                .filter(worker -> worker.isWritable()
+                        && exclusionNanosByWorker.getOrDefault(worker.id(), Long.MAX_VALUE) > getNanos())
                 .forEach(worker -> workers.put(worker.id(), worker));
         if (workers.isEmpty()) {
-            state.clearAvoidedWorkers();
+            exclusionNanosByWorker.clear();
             state.postponeAssignment(new ArimadbException(ErrorCode.UNAVAILABLE, "no worker can sort"));
             return List.of();
         }
@@ -135,7 +142,7 @@ final class RangeSortJob implements Job {
                 queues.entrySet().stream()
                         .filter(queue -> !queue.getValue().isEmpty())
                         .filter(queue -> !workers.containsKey(queue.getKey())
-                                || !ranges.get(queue.getValue().getLast()).isPlaced())
+                                || ranges.get(queue.getValue().getLast()).isUnsorted())
                         .map(Map.Entry::getValue)
                         .max(Comparator.comparingInt(Deque::size))
                         .ifPresent(queue ->
@@ -143,6 +150,10 @@ final class RangeSortJob implements Job {
             }
         }
         return attempts;
+    }
+
+    private long getNanos() {
+        return cluster.getScheduler().getClock().getNanos();
     }
 
     private List<Integer> takeBatch(Deque<Integer> queue) {
@@ -194,6 +205,7 @@ final class RangeSortJob implements Job {
         @Override
         public void acceptResult(SortRangesResponse response, long elapsedNanos) {
             busyWorkerIds.remove(workerId);
+            exclusionNanosByWorker.remove(workerId);
             finishedCount++;
             finishedNanos += elapsedNanos;
             fetchedByteCount.add(response.getFetchedByteCount());
@@ -205,11 +217,13 @@ final class RangeSortJob implements Job {
         @Override
         public void acceptFailure(ArimadbException failure) {
             busyWorkerIds.remove(workerId);
+            exclusionNanosByWorker.putIfAbsent(workerId, getNanos() + FAILURE_TOLERANCE_NANOS);
             sources = null;
         }
 
         @Override
         public void markAsStraggler() {
+            exclusionNanosByWorker.put(workerId, getNanos());
             sources = null;
         }
 

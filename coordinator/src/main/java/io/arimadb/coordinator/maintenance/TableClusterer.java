@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.PlanCache;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
@@ -25,9 +26,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +42,7 @@ record TableClusterer(
         MaintenanceContext context, BlockPlacement placement, PlanCache plans, SortedRanges sortedRanges) {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableClusterer.class);
     private static final RetryPolicy RETRY_POLICY =
-            RetryPolicy.withBackoff(ArimadbException::isRetryable, Duration.ofSeconds(3));
+            RetryPolicy.withBackoff(ArimadbException::isRetryable, Duration.ofSeconds(5));
 
     /** A search that was submitted before the commit has the old blocks in its snapshot, and opens it a little later. */
     private static final Duration SORT_RETENTION = Duration.ofMinutes(1);
@@ -66,8 +69,23 @@ record TableClusterer(
 
     /** Returns the ranges that are due and that the disks have room for, by the worker that should sort them. */
     Map<Integer, List<TableRange>> assignRanges(TableSnapshot table, ClusteringPlanner planner) {
+        RangePlacement targets = createPlacement(table, context.listWritableWorkers());
         List<TableRange> chosen = planner.chooseRanges();
-        return chosen.isEmpty() ? Map.of() : createPlacement(table).assignRanges(planner.getRanges(), chosen);
+        if (!chosen.isEmpty()) {
+            return targets.assignRanges(planner.getRanges(), chosen);
+        }
+        if (assignMovedRanges(targets, planner).isEmpty()) {
+            return Map.of();
+        }
+        // Repair empties a worker that sends heartbeats but answers no call, and nothing can be moved to it.
+        Set<Integer> answeringIds = InventoryReader.readInventories(context, targets.state(), targets.workers())
+                .keySet();
+        List<WorkerStatus> answering = targets.workers().stream()
+                .filter(worker -> answeringIds.contains(worker.id()))
+                .toList();
+        return answering.size() < targets.state().getReplicationFactor()
+                ? Map.of()
+                : assignMovedRanges(createPlacement(table, answering), planner);
     }
 
     /** Returns the command that commits the compaction {@code transactionId}, whose base is {@code table}.
@@ -100,8 +118,8 @@ record TableClusterer(
                         .sum());
         LOGGER.info("Clustered {} of {} ranges of table {}", blocks.size(), job.getTaskCount(), table);
         // The empty ranges count as rewritten, or a block that spans one would never be retired.
-        List<KeyRange> replacedKeys = planner.getRanges().stream()
-                .filter(range -> range.rowCount() == 0 || blocks.containsKey(range))
+        List<KeyRange> replacedKeys = Stream.concat(
+                        planner.getRanges().stream().filter(range -> range.rowCount() == 0), blocks.keySet().stream())
                 .map(TableRange::keys)
                 .toList();
         return CatalogCommands.replaceRanges(
@@ -112,7 +130,7 @@ record TableClusterer(
     private void shareSort(TableSnapshot table, RangeSortJob job) {
         Map<KeyRange, WrittenBlock> blocks = new LinkedHashMap<>();
         job.getSortedBlocks().forEach((range, block) -> {
-            if (!range.isPlaced()) {
+            if (range.isUnsorted()) {
                 blocks.put(range.keys(), block);
             }
         });
@@ -147,7 +165,7 @@ record TableClusterer(
     }
 
     private Map<TableRange, WrittenBlock> replicateBlocks(TableSnapshot table, Map<TableRange, WrittenBlock> sorted) {
-        RangePlacement ranges = createPlacement(table);
+        RangePlacement ranges = createPlacement(table, context.listWritableWorkers());
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         context.getScheduler()
                 .mapConcurrently(
@@ -170,6 +188,7 @@ record TableClusterer(
                 WrittenBlock block = entry.getValue();
                 yieldToSearches(block);
                 BlockId id = BlockMessages.fromMessage(block.getId());
+                double position = (double) replicated.size() / sorted.size();
                 replicated.put(
                         entry.getKey(),
                         context.getScheduler()
@@ -179,7 +198,10 @@ record TableClusterer(
                                                 .addReplicas(
                                                         block,
                                                         ranges.chooseTarget(
-                                                                id, entry.getKey(), block.getReplicaWorkerIds(0)))));
+                                                                id,
+                                                                entry.getKey(),
+                                                                block.getReplicaWorkerIds(0),
+                                                                position))));
             }
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
@@ -188,7 +210,17 @@ record TableClusterer(
         return replicated;
     }
 
-    private RangePlacement createPlacement(TableSnapshot table) {
-        return new RangePlacement(context.catalog().getLocalState(), context.listWritableWorkers(), placement, table);
+    private static Map<Integer, List<TableRange>> assignMovedRanges(RangePlacement targets, ClusteringPlanner planner) {
+        List<TableRange> ranges =
+                new Rebalancer(targets.state(), targets.workers()).markMovedRanges(planner.getRanges());
+        List<TableRange> moved = ranges.stream().filter(TableRange::isMoved).toList();
+        return moved.isEmpty() ? Map.of() : targets.assignRanges(ranges, moved);
+    }
+
+    private RangePlacement createPlacement(TableSnapshot table, List<WorkerStatus> workers) {
+        if (workers.isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker takes writes");
+        }
+        return new RangePlacement(context.catalog().getLocalState(), workers, placement, table);
     }
 }

@@ -38,6 +38,10 @@ import org.slf4j.LoggerFactory;
 final class TableCompactor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableCompactor.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+    /** An unchanged table may need rebalancing after workers were added or repaired. */
+    private static final Duration RECHECK_DELAY = Duration.ofSeconds(30);
+
     private static final int MAX_RUNNING_COUNT = 8;
 
     /** A search waits this long for the table's clustering to start, as a merge may have to end first. */
@@ -51,14 +55,15 @@ final class TableCompactor implements AutoCloseable {
     /** The ids of the tables whose last attempt of each kind failed recently. */
     private final Set<Long> failedClusterings;
 
+    private final Set<Long> failedPlans;
     private final Set<Long> failedMerges;
     private final LoadTracker loads;
     private final Map<Long, Run> runsByTableId = new LinkedHashMap<>();
     private boolean isClosed;
 
-    /** Snapshots that need no compaction. Weak keys are compared by identity. */
-    private final Set<TableSnapshot> compactSnapshots =
-            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    /** When each snapshot that needed no compaction is to be checked again. Weak keys are compared by identity. */
+    private final Map<TableSnapshot, Long> recheckNanos =
+            new MapMaker().weakKeys().makeMap();
 
     /** Consecutive compactions of one table. */
     private static final class Run {
@@ -81,7 +86,9 @@ final class TableCompactor implements AutoCloseable {
         this.clusterer = clusterer;
         merger = new BlockMerger(context, clusterer.placement());
         loads = new LoadTracker(context.ticker());
+
         failedClusterings = createExpiringSet();
+        failedPlans = createExpiringSet();
         failedMerges = createExpiringSet();
     }
 
@@ -92,7 +99,9 @@ final class TableCompactor implements AutoCloseable {
         }
 
         List<TableSnapshot> tables = context.catalog().getLocalState().getTables().stream()
-                .filter(table -> !compactSnapshots.contains(table) && !runsByTableId.containsKey(table.id()))
+                .filter(table -> recheckNanos.getOrDefault(table, Long.MIN_VALUE)
+                                <= context.ticker().read()
+                        && !runsByTableId.containsKey(table.id()))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(tables, context.getScheduler().getRandom());
         for (TableSnapshot table : tables) {
@@ -130,15 +139,19 @@ final class TableCompactor implements AutoCloseable {
         if (context.listWritableWorkers().size() < state.getReplicationFactor()) {
             return false;
         }
+        if (isRequested) {
+            failedPlans.remove(table.id());
+        }
         boolean isDeferred = loads.isLoading(state, table) && !isRequested;
         Optional<ClusteringPlanner> planner = isDeferred
                 ? Optional.empty()
-                : callUnlessFailed(failedClusterings, table, () -> clusterer.createPlanner(table))
+                : callUnlessFailed(failedPlans, table, () -> clusterer.createPlanner(table))
                         .flatMap(Function.identity());
         boolean needsClustering =
                 planner.filter(present -> !present.chooseRanges().isEmpty()).isPresent();
-        if (needsClustering
-                && !clusterer.assignRanges(table, planner.orElseThrow()).isEmpty()) {
+        if (planner.isPresent()
+                && !failedClusterings.contains(table.id())
+                && !clusterer.assignRanges(table, planner.get()).isEmpty()) {
             run.clusteringStart.set(true);
             return runCompaction(
                     failedClusterings,
@@ -154,8 +167,15 @@ final class TableCompactor implements AutoCloseable {
                 planner.map(ClusteringPlanner::getMergeableBlocks).orElse(table.getBlocks()),
                 planner.isEmpty() || needsClustering);
         if (merges.chooseGroups(table, _ -> true).isEmpty()) {
-            if (!isDeferred && !needsClustering && !failedClusterings.contains(table.id())) {
-                compactSnapshots.add(table);
+            if (!isDeferred
+                    && !needsClustering
+                    && !failedPlans.contains(table.id())
+                    && !failedClusterings.contains(table.id())) {
+                boolean canRebalance = table.getBlocks().size()
+                        >= Rebalancer.MIN_RANGES_PER_WORKER
+                                * context.listWritableWorkers().size();
+                recheckNanos.put(
+                        table, canRebalance ? context.ticker().read() + RECHECK_DELAY.toNanos() : Long.MAX_VALUE);
             }
             return false;
         }

@@ -6,15 +6,28 @@ import io.arimadb.storage.KeyRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The keys that clustering stores as one block, their visible rows, and their {@link BaseBlocks base block}. */
-record TableRange(KeyRange keys, long rowCount, @Nullable BlockEntry baseBlock) {
-    /** Returns whether the base block has at least half of the rows, so that the range stays on its workers. */
+/**
+ * The keys that clustering stores as one block, their visible rows, and their {@link BaseBlocks base block}.
+ *
+ * @param isMoved whether the {@link Rebalancer} takes the range from its workers
+ */
+record TableRange(KeyRange keys, long rowCount, @Nullable BlockEntry baseBlock, boolean isMoved) {
+    /** Returns whether most of the rows are outside the base block. Any worker can then sort them as cheaply. */
+    boolean isUnsorted() {
+        return baseBlock == null || 2 * baseBlock.rowCount() < rowCount;
+    }
+
+    /** Returns whether the range stays on the workers of its base block. */
     boolean isPlaced() {
-        return baseBlock != null && 2 * baseBlock.rowCount() >= rowCount;
+        return !isMoved && !isUnsorted();
     }
 
     /** Returns the replicas of the base block, or none if the range is not placed. */
     List<Integer> getWorkerIds(CatalogState state) {
         return baseBlock != null && isPlaced() ? state.getReplicas(baseBlock.id()) : List.of();
+    }
+
+    TableRange markAsMoved() {
+        return new TableRange(keys, rowCount, baseBlock, true);
     }
 }

@@ -51,12 +51,15 @@ public final class BlockPlacement {
 
     /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. */
     public BlockTarget chooseTarget(String tableName, BlockId id) {
-        return createTarget(id, List.of(), cursors.getUnchecked(tableName)::getAndIncrement);
+        return createTarget(id, List.of(), 0, cursors.getUnchecked(tableName)::getAndIncrement);
     }
 
-    /** As {@link #chooseTarget(String, BlockId)}, starting with those of {@code workerIds} that take writes. */
-    public BlockTarget chooseTarget(BlockId id, List<Integer> workerIds) {
-        return createTarget(id, workerIds, () -> id.transactionId() + id.sequence());
+    /** As {@link #chooseTarget(String, BlockId)}, starting with those of {@code workerIds} that take writes.
+     *
+     * @param groupingIndex 0 for the usual groups; each other value gives every worker other partners
+     */
+    public BlockTarget chooseTarget(BlockId id, List<Integer> workerIds, int groupingIndex) {
+        return createTarget(id, workerIds, groupingIndex, () -> id.transactionId() + id.sequence());
     }
 
     /** Returns whether the worker is live, has disk space, and was not recently a straggler. */
@@ -64,7 +67,7 @@ public final class BlockPlacement {
         return membership.getStatus(workerId).filter(this::isPreferred).isPresent();
     }
 
-    private BlockTarget createTarget(BlockId id, List<Integer> firstIds, LongSupplier cursor) {
+    private BlockTarget createTarget(BlockId id, List<Integer> firstIds, int groupingIndex, LongSupplier cursor) {
         int replicaCount = catalog.getLocalState().getReplicationFactor();
         List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
         workers.removeIf(WorkerStatus::draining);
@@ -75,6 +78,7 @@ public final class BlockPlacement {
                     "cannot write: the replication factor is %s, and only %s workers are available"
                             .formatted(replicaCount, liveCount));
         }
+        regroupWorkers(workers, groupingIndex, replicaCount);
         List<WorkerStatus> firstWorkers = firstIds.stream()
                 .flatMap(workerId -> workers.stream().filter(worker -> worker.id() == workerId && worker.live()))
                 .toList();
@@ -111,6 +115,15 @@ public final class BlockPlacement {
 
     private boolean isPreferred(WorkerStatus worker) {
         return worker.live() && !health.isPenalized(worker.id()) && worker.getFreeDiskBytes() >= LOW_DISK_BYTES;
+    }
+
+    /** Moves each group's member {@code k} back by {@code k * groupingIndex} groups. */
+    private static void regroupWorkers(List<WorkerStatus> workers, int groupingIndex, int groupSize) {
+        List<WorkerStatus> original = List.copyOf(workers);
+        int groupedCount = workers.size() / groupSize * groupSize;
+        for (int index = 0; index < groupedCount; index++) {
+            workers.set(index, original.get((index + index % groupSize * groupingIndex * groupSize) % groupedCount));
+        }
     }
 
     /** Puts the worker at {@code firstIndex} first, then the rest of its group, then the following groups. */

@@ -2,13 +2,17 @@ package io.arimadb.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -96,6 +100,44 @@ class ClusteringTest extends MaintenanceTestBase {
         insertKeys(ROW_COUNT, ROW_COUNT + 1);
 
         assertThat(loads.isLoading(cluster.catalog.read(), getTable())).isFalse();
+    }
+
+    @Test
+    void addedWorkersReceiveTheirShare() throws IOException {
+        startCluster(2, 2, CHUNK_ROWS);
+        insertShuffledKeys();
+        compactor.compactTable(getTable());
+        cluster.addWorker();
+        cluster.addWorker();
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        assertThat(listFirstReplicas())
+                .filteredOn(workerId -> workerId > 2)
+                .containsExactlyInAnyOrder(3, 3, 3, 3, 4, 4, 4, 4);
+        assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
+    }
+
+    @Test
+    void orderedLoadIsMovedIntoConsecutiveRuns() throws IOException {
+        startCluster(2, 1, CHUNK_ROWS);
+        LongStream.range(0, 16).forEach(index -> insertKeys(index * CHUNK_ROWS, (index + 1) * CHUNK_ROWS - 1));
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        assertThat(Lists.partition(listFirstReplicas(), 8))
+                .map(Set::copyOf)
+                .containsExactlyInAnyOrder(Set.of(1), Set.of(2));
+        assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
+    }
+
+    private List<Integer> listFirstReplicas() {
+        return getTable().getBlocks().stream()
+                .sorted(Comparator.comparingLong(block -> block.keyRange().firstKey()))
+                .map(block -> getReplicas(block.id()).getFirst())
+                .toList();
     }
 
     private void insertShuffledKeys() {

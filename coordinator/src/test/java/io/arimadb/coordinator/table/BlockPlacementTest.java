@@ -14,6 +14,7 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,19 +46,42 @@ class BlockPlacementTest {
                 .allMatch(entry -> entry.getElement() > 45 && entry.getCount() == 4 * 3 * BLOCKS_PER_WORKER);
     }
 
+    @Test
+    void eachGroupingGivesAWorkerOtherPartners() {
+        BlockPlacement placement = createPlacement(99, _ -> true);
+        Set<Set<Integer>> replicaSets = new HashSet<>();
+        for (int workerId = 1; workerId <= 99; workerId++) {
+            Set<Integer> workerIds = new HashSet<>();
+            for (int groupingIndex = 0; groupingIndex < 4; groupingIndex++) {
+                List<Integer> replicas = placement
+                        .chooseTarget(new BlockId(1, 0), List.of(workerId), groupingIndex)
+                        .getReplicaWorkerIdsList();
+                assertThat(replicas).startsWith(workerId);
+                workerIds.addAll(replicas);
+                replicaSets.add(Set.copyOf(replicas));
+            }
+            assertThat(workerIds).hasSize(9);
+        }
+        assertThat(replicaSets).hasSize(4 * 33);
+    }
+
     private static Multiset<Integer> countReplicas(List<List<Integer>> replicaLists) {
         return HashMultiset.create(Iterables.concat(replicaLists));
     }
 
-    private static List<List<Integer>> placeBlocks(int workerCount, IntPredicate isLive) {
+    private static BlockPlacement createPlacement(int workerCount, IntPredicate isLive) {
         List<SegmentUsage> segments =
                 List.of(SegmentUsage.newBuilder().setDiskBudgetBytes(1 << 30).build());
         Membership membership = new FixedMembership(IntStream.rangeClosed(1, workerCount)
                 .mapToObj(id -> new WorkerStatus(
                         id, new NodeAddress("127.0.0.1", id), isLive.test(id), false, 1, 1, 0, segments))
                 .toList());
-        BlockPlacement placement = new BlockPlacement(
+        return new BlockPlacement(
                 new InMemoryCatalog(3), membership, new WorkerDirectory(new RpcChannels(null)).getScheduler());
+    }
+
+    private static List<List<Integer>> placeBlocks(int workerCount, IntPredicate isLive) {
+        BlockPlacement placement = createPlacement(workerCount, isLive);
         List<List<Integer>> replicaLists = new ArrayList<>();
         for (int sequence = 0; sequence < BLOCKS_PER_WORKER * workerCount; sequence++) {
             replicaLists.add(

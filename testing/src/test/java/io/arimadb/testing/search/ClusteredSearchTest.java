@@ -3,6 +3,7 @@ package io.arimadb.testing.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
@@ -12,6 +13,7 @@ import java.io.StringReader;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +79,40 @@ class ClusteredSearchTest {
             assertThat(secondColumn.bytesRedistributed()).isZero();
             assertThat(SearchSession.fetchMetric(cluster, "arimadb_clustering_rows_total"))
                     .isZero();
+        }
+    }
+
+    @Test
+    void eachCorrectionCrossesTheNetworkOnce() throws Exception {
+        Readings readings = SearchSession.generateReadings(ROW_COUNT);
+        double[] values = readings.values().clone();
+        try (var cluster = ProcessCluster.start(1, 6, 4096);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            await().atMost(Duration.ofMinutes(2)).until(() -> countBlocks(cluster) == Math.ceilDiv(ROW_COUNT, 4096));
+            List<Long> byteCounts = new ArrayList<>();
+            for (int round = 0; round < 6; round++) {
+                // Each transaction replaces half of the rows that the one before wrote.
+                int firstKey = 100 + 10 * round;
+                List<Integer> starts = IntStream.iterate(firstKey, key -> key < ROW_COUNT, key -> key + 4096)
+                        .boxed()
+                        .toList();
+                List<Integer> keys = starts.stream()
+                        .flatMap(start -> IntStream.range(start, start + 20).boxed())
+                        .toList();
+                keys.forEach(key -> values[key] += 0.37);
+                session.execute("BEGIN; DELETE FROM %s WHERE "
+                        + String.join(
+                                " OR ",
+                                Lists.transform(starts, start -> "ts BETWEEN " + start + " AND " + (start + 19)))
+                        + "; INSERT INTO %s VALUES "
+                        + String.join(", ", Lists.transform(keys, key -> "(" + key + ", " + values[key] + ")"))
+                        + "; COMMIT");
+                Fit fit = session.runSearch("(1,1,1)").getFirst();
+                fit.assertMatchesSequentialFit(values, 4096, FitOptions.DEFAULT);
+                byteCounts.add(fit.bytesRedistributed());
+            }
+            assertThat(byteCounts.stream().mapToLong(Long::longValue).sum()).isBetween(1L, 6 * 260 * 12L);
         }
     }
 

@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.GridSorter;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.Tombstones;
@@ -37,20 +38,26 @@ final class ChunkBuilder {
 
     private final ChunkStore store;
     private final RangeExchange exchange;
+    private final OverlayCache overlayCache;
 
-    ChunkBuilder(ChunkStore store, RangeExchange exchange) {
+    ChunkBuilder(ChunkStore store, RangeExchange exchange, OverlayCache overlayCache) {
+        this.overlayCache = overlayCache;
         this.store = store;
         this.exchange = exchange;
     }
 
     BuildChunksResponse buildChunks(BuildChunksRequest request) {
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
+        List<PlannedChunk> chunks = request.getChunksList().stream()
+                .filter(chunk -> !store.containsChunk(chunk.getId()))
+                .toList();
+        OverlayCache.Inputs inputs = overlayCache.resolveSources(request, chunks, tombstones);
         Map<PlannedChunk, Long> byteCounts = new HashMap<>();
         // More batches than threads, so that fetching overlaps sorting.
         TaskGroup.mapConcurrently(
-                        splitIntoBatches(request),
+                        splitIntoBatches(chunks, inputs.sources().size()),
                         exchange.executor().getThreadCount() + 2,
-                        batch -> buildBatch(request, batch, tombstones))
+                        batch -> buildBatch(request, batch, inputs, tombstones))
                 .forEach(byteCounts::putAll);
         return BuildChunksResponse.newBuilder()
                 .addAllFetchedByteCounts(
@@ -58,15 +65,11 @@ final class ChunkBuilder {
                 .build();
     }
 
-    private List<List<PlannedChunk>> splitIntoBatches(BuildChunksRequest request) {
-        int batchRows =
-                Math.clamp((long) request.getSourcesCount() * BATCH_ROWS_PER_SOURCE, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
+    private List<List<PlannedChunk>> splitIntoBatches(List<PlannedChunk> chunks, int sourceCount) {
+        int batchRows = Math.clamp((long) sourceCount * BATCH_ROWS_PER_SOURCE, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
         List<List<PlannedChunk>> batches = new ArrayList<>();
         long rowCount = 0;
-        for (PlannedChunk chunk : request.getChunksList()) {
-            if (store.containsChunk(chunk.getId())) {
-                continue;
-            }
+        for (PlannedChunk chunk : chunks) {
             if (batches.isEmpty() || rowCount + chunk.getStoredRowCount() > batchRows) {
                 batches.add(new ArrayList<>());
                 rowCount = 0;
@@ -79,7 +82,7 @@ final class ChunkBuilder {
 
     /** Returns the bytes that each chunk received. */
     private Map<PlannedChunk, Long> buildBatch(
-            BuildChunksRequest request, List<PlannedChunk> batch, Tombstones tombstones) {
+            BuildChunksRequest request, List<PlannedChunk> batch, OverlayCache.Inputs inputs, Tombstones tombstones) {
         List<KeyRangeMessage> ranges =
                 Lists.transform(batch, chunk -> chunk.getId().getInterval());
         KeyRangeSet keys = new KeyRangeSet(Lists.transform(ranges, BlockMessages::fromMessage));
@@ -93,24 +96,38 @@ final class ChunkBuilder {
                 batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
         long byteCount = BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * rowCounts.getMax();
         try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
-            return ImmutableMap.copyOf(
-                    exchange.processRanges(template, request.getSourcesList(), request.getWorkerId(), slices -> {
+            return ImmutableMap.copyOf(exchange.processRanges(
+                    template, inputs.sources(), request.getWorkerId(), slices -> {
                         PlannedChunk chunk = batch.get(slices.rangeIndex());
-                        buildChunk(chunk, slices);
-                        return Map.entry(chunk, slices.remoteByteCount());
+                        List<OverlayCache.Overlay> overlays = inputs.overlays().get(chunk);
+                        buildChunk(chunk, slices, overlays, tombstones);
+                        return Map.entry(
+                                chunk,
+                                slices.remoteByteCount()
+                                        + overlays.stream()
+                                                .mapToLong(OverlayCache.Overlay::fetchedByteCount)
+                                                .sum());
                     }));
         }
     }
 
-    private void buildChunk(PlannedChunk chunk, RangeExchange.Slices slices) {
+    private void buildChunk(
+            PlannedChunk chunk,
+            RangeExchange.Slices slices,
+            List<OverlayCache.Overlay> overlays,
+            Tombstones tombstones) {
         Scratch scratch = Scratch.acquire();
         GridSorter sorter = scratch.sorter();
-        sorter.reset(BlockMessages.fromMessage(chunk.getId().getInterval()), chunk.getStoredRowCount());
-        slices.decodeParts(scratch.output(), chunk.getStoredRowCount(), input -> {
+        KeyRange interval = BlockMessages.fromMessage(chunk.getId().getInterval());
+        KeyValueBuffer laterPairs = new KeyValueBuffer();
+        overlays.forEach(overlay -> overlay.decodeRows(interval, tombstones, scratch.decoder(), laterPairs));
+        sorter.reset(interval, chunk.getStoredRowCount());
+        slices.decodeParts(scratch.output(), chunk.getStoredRowCount() - laterPairs.size(), input -> {
             KeyValueBuffer pairs = scratch.decoder().decodeSlice(input);
             sorter.addPairs(pairs);
             return pairs.size();
         });
+        sorter.addPairs(laterPairs);
         if (sorter.fillSlots()) {
             store.addChunk(chunk.getId(), sorter.getFullGrid());
         } else {

@@ -63,7 +63,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);
         RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget);
-        this.builder = new ChunkBuilder(store, exchange);
+        this.builder = new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange));
         this.rangeSorter = new RangeSorter(exchange, blockSink);
     }
 
