@@ -21,6 +21,9 @@ final class ModalObjective {
     /** A summary with one difference fewer is used unless its energy is this many times as large. */
     private static final double MAX_ENERGY_RATIO = 100;
 
+    /** Over the second half of the lags, a random walk's variogram doubles. */
+    private static final double MAX_VARIOGRAM_GROWTH = 1.1;
+
     /** The lags are not tapered, so they reach further than in the Toeplitz form. */
     private static final double LAG_DECAY_FACTOR = 1.3;
 
@@ -42,11 +45,7 @@ final class ModalObjective {
 
     ModalObjective(ChunkedSeries series, Order.Factor factor, int lagCount) {
         this.factor = factor;
-        // On a series that is over-differenced twice, the terms of two slow modes would cancel.
-        int d = factor.d() >= 2
-                        && computeEnergy(series, factor.d() - 1) < MAX_ENERGY_RATIO * computeEnergy(series, factor.d())
-                ? factor.d() - 1
-                : factor.d();
+        int d = chooseDifferenceCount(series, factor);
         summary = SeriesSummary.of(series, createDifferencing(d), lagCount);
         energies = Suppliers.memoize(() -> EnergyTask.getEnergies(series, createDifferencing(d), summary));
         form = new ModalForm(summary, factor, factor.d() - d);
@@ -124,9 +123,37 @@ final class ModalObjective {
                         * (ANGLE_LIMIT - Math.abs(StrictMath.atan2(mode.imaginaryDistance(), mode.realDistance())));
     }
 
-    private static double computeEnergy(ChunkedSeries series, int d) {
-        return SeriesSummary.of(series, createDifferencing(d), SeriesSummary.LEVELS.getFirst())
-                .getProducts()[0];
+    /**
+     * Omits the differences that a slow MA root would cancel. That root multiplies the rounding error of its sums by its time
+     * constant, unless the AR polynomial has the difference.
+     */
+    private static int chooseDifferenceCount(ChunkedSeries series, Order.Factor factor) {
+        int d = factor.d();
+        double maxEnergy = MAX_ENERGY_RATIO * getFirstLevel(series, d).getProducts()[0];
+        while (d > 0
+                && (d > 1 || (factor.q() > 0 && isDifferenceOfStationary(getFirstLevel(series, 1))))
+                && getFirstLevel(series, d - 1).getProducts()[0] < maxEnergy) {
+            d--;
+        }
+        return d;
+    }
+
+    /** Spares the summary of the undifferenced series if its variogram, which {@code differences} determines, keeps growing. */
+    private static boolean isDifferenceOfStationary(SeriesSummary differences) {
+        double[] products = differences.getProducts();
+        double slope = products[0];
+        double variogram = 0;
+        double earlyMaximum = 0;
+        for (int lag = 1; lag < products.length; lag++) {
+            variogram += slope;
+            slope += 2 * products[lag];
+            earlyMaximum = lag <= products.length / 2 ? Math.max(earlyMaximum, variogram) : earlyMaximum;
+        }
+        return variogram < MAX_VARIOGRAM_GROWTH * earlyMaximum && earlyMaximum < 2 * MAX_ENERGY_RATIO * products[0];
+    }
+
+    private static SeriesSummary getFirstLevel(ChunkedSeries series, int d) {
+        return SeriesSummary.of(series, createDifferencing(d), SeriesSummary.LEVELS.getFirst());
     }
 
     private static Differencing createDifferencing(int d) {
