@@ -35,6 +35,12 @@ public record Quadratic(DD preciseValue, DD[] preciseGradient, DD[][] preciseHes
                 preciseValue.add(other.preciseValue), addVectors(preciseGradient, other.preciseGradient), hessianSum);
     }
 
+    public Quadratic subtract(Quadratic other) {
+        DD[][] negatedHessian =
+                Arrays.stream(other.preciseHessian).map(Quadratic::negateVector).toArray(DD[][]::new);
+        return add(new Quadratic(other.preciseValue.negate(), negateVector(other.preciseGradient), negatedHessian));
+    }
+
     /** Returns the expansion of this quadratic function at a point that is {@code step} away. */
     public Quadratic moveBy(double[] step) {
         DD[] vector = DoubleDoubles.fromDoubles(step);
@@ -65,6 +71,10 @@ public record Quadratic(DD preciseValue, DD[] preciseGradient, DD[][] preciseHes
         DD[] selected = new DD[indexes.length];
         Arrays.setAll(selected, i -> vector[indexes[i]]);
         return selected;
+    }
+
+    private static DD[] negateVector(DD[] vector) {
+        return Arrays.stream(vector).map(DD::negate).toArray(DD[]::new);
     }
 
     private static DD[] addVectors(DD[] left, DD[] right) {

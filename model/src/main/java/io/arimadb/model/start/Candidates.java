@@ -17,8 +17,8 @@ final class Candidates {
     private final SummaryLevels levels;
     private final List<Run> runs = new ArrayList<>();
 
-    /** The end of a run on the level with {@code lagCount} lags. */
-    record Run(End end, int lagCount) {}
+    /** The end of a run on the level with {@code lagCount} lags, which may need an {@link ExtrapolatedFold}. */
+    record Run(End end, int lagCount, boolean isExtrapolated) {}
 
     Candidates(SummaryLevels levels) {
         this.levels = levels;
@@ -27,7 +27,8 @@ final class Candidates {
     /** Adds a run from {@code point}, on a level with at least {@code minLagCount} lags. */
     void explore(double[] point, int minLagCount) {
         int lagCount = levels.raiseToFirstLevel(minLagCount);
-        add(new Run(levels.explore(point, lagCount, runs.stream().map(Run::end).toList()), lagCount));
+        End end = levels.explore(point, lagCount, runs.stream().map(Run::end).toList());
+        add(new Run(end, lagCount, levels.isExtrapolated(end.point(), lagCount)));
     }
 
     void add(Run run) {

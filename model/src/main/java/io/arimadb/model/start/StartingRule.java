@@ -7,9 +7,11 @@ import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.start.Candidates.Run;
+import io.arimadb.model.start.Descent.End;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,8 +26,15 @@ public final class StartingRule {
     /** Far above the error of an exploring run. */
     private static final double MIN_NESTED_MARGIN = 1e-5;
 
+    /** A root that moves from the summary's limit to the unit circle gains a few percent of SSE. */
+    private static final double UNFINISHED_MARGIN = 0.1;
+
+    /** Ten times the error of an {@link ExtrapolatedFold} with edge terms on the shortest series that use it. */
+    private static final double EXTRAPOLATION_MARGIN = 2e-3;
+
     private final FitOptions options;
     private final Map<Order, Memo<Run>> runs = new ConcurrentHashMap<>();
+    private final Map<Order, Memo<End>> approximateMinima = new ConcurrentHashMap<>();
 
     public StartingRule(FitOptions options) {
         this.options = options;
@@ -51,28 +60,27 @@ public final class StartingRule {
         if (options.initialValues() == InitialValues.ZERO) {
             return new Starts(List.of(zero), null);
         }
-        Candidates candidates = new Candidates(levels);
-        candidates.add(findBestRun(series, order));
-        Start lowestNested = null;
-        for (Map.Entry<Order, Start> entry : nestedMinima.entrySet()) {
-            Start minimum = entry.getValue();
-            double[] point = NestedOrders.embedPoint(minimum.point(), entry.getKey(), order);
-            if (!findBestRun(series, entry.getKey()).end().isNear(minimum.point())) {
-                candidates.explore(point, minimum.lagCount());
-            }
-            if (lowestNested == null || minimum.sumOfSquares() < lowestNested.sumOfSquares()) {
-                lowestNested =
-                        new Start(point, minimum.sumOfSquares(), levels.raiseToFirstLevel(minimum.lagCount()), false);
-            }
-        }
-        Start best = levels.refine(
-                candidates.getBest().end().point(), candidates.getBest().lagCount());
-        if (lowestNested != null && !(best.sumOfSquares() <= lowestNested.sumOfSquares())) {
-            best = levels.refine(lowestNested.point(), lowestNested.lagCount());
-        }
+        Start lowestNested = nestedMinima.entrySet().stream()
+                .map(entry -> new Start(
+                        NestedOrders.embedPoint(entry.getValue().point(), entry.getKey(), order),
+                        entry.getValue().sumOfSquares(),
+                        levels.raiseToFirstLevel(entry.getValue().lagCount()),
+                        false))
+                .min(Comparator.comparingDouble(Start::sumOfSquares))
+                .orElse(null);
         List<Start> starts = new ArrayList<>();
-        if (lowestNested == null || lowestNested.isMeasurablyAbove(best.sumOfSquares(), series.getRowCount())) {
-            starts.add(best);
+        if (isExtrapolated(series, order)) {
+            // Only the rows can compare it with the nested minimum.
+            End end = approximateMinimum(series, order);
+            starts.add(new Start(end.point(), end.sumOfSquares(), SeriesSummary.LEVELS.getLast(), false));
+        } else {
+            Start best = refineBestRun(series, order, levels, nestedMinima);
+            if (lowestNested != null && !(best.sumOfSquares() <= lowestNested.sumOfSquares())) {
+                best = levels.refine(lowestNested.point(), lowestNested.lagCount());
+            }
+            if (lowestNested == null || lowestNested.isMeasurablyAbove(best.sumOfSquares(), series.getRowCount())) {
+                starts.add(best);
+            }
         }
         if (lowestNested != null) {
             starts.add(lowestNested);
@@ -83,20 +91,76 @@ public final class StartingRule {
         return new Starts(List.copyOf(starts), lowestNested);
     }
 
-    /**
-     * Returns whether the best run of {@code nested} is so far above that of {@code order} that refining it, which is slow with
-     * long lags, cannot close the gap. The margin bounds the share of the edge terms that both runs omit.
-     */
+    /** Also explores from the nested minima that differ from their orders' best runs. */
+    private Start refineBestRun(
+            ChunkedSeries series, Order order, SummaryLevels levels, Map<Order, Start> nestedMinima) {
+        Candidates candidates = new Candidates(levels);
+        candidates.add(findBestRun(series, order));
+        nestedMinima.forEach((nested, minimum) -> {
+            if (!findBestRun(series, nested).end().isNear(minimum.point())) {
+                candidates.explore(NestedOrders.embedPoint(minimum.point(), nested, order), minimum.lagCount());
+            }
+        });
+        return levels.refine(
+                candidates.getBest().end().point(), candidates.getBest().lagCount());
+    }
+
+    /** Returns whether {@code nested} is so far above {@code order} that it need not be fitted, which is slow with long lags. */
     private boolean isClearlyWorse(ChunkedSeries series, Order order, Order nested) {
         if (!SummaryLevels.exploresWithoutEdges(series, order)) {
             return false;
         }
-        Descent.End best = findBestRun(series, order).end();
-        Descent.End nestedBest = findBestRun(series, nested).end();
-        double margin = MIN_NESTED_MARGIN + (double) SeriesSummary.LEVELS.getLast() / series.getRowCount();
-        return best.isMinimum()
-                && nestedBest.isMinimum()
-                && nestedBest.sumOfSquares() > best.sumOfSquares() * (1 + margin);
+        if (isExtrapolated(series, order)) {
+            End approximate = approximateMinimum(series, order);
+            return isFarAbove(series, nested, approximate)
+                    || (isExtrapolated(series, nested)
+                            && isAbove(approximateMinimum(series, nested), approximate, EXTRAPOLATION_MARGIN));
+        }
+        End best = findBestRun(series, order).end();
+        return isFarAbove(series, nested, best)
+                || isAbove(findBestRun(series, nested).end(), best, MIN_NESTED_MARGIN + boundEdgeShare(series));
+    }
+
+    /** Unlike {@link #isAbove}, this also holds for a run that stopped at the limit of the summary. */
+    private boolean isFarAbove(ChunkedSeries series, Order nested, End reference) {
+        double sumOfSquares = findBestRun(series, nested).end().sumOfSquares();
+        return Double.isFinite(sumOfSquares)
+                && sumOfSquares > reference.sumOfSquares() * (1 + UNFINISHED_MARGIN + boundEdgeShare(series));
+    }
+
+    /** Bounds the share of SSE that runs omit, if their roots decay within the lags. */
+    private static double boundEdgeShare(ChunkedSeries series) {
+        return (double) SeriesSummary.LEVELS.getLast() / series.getRowCount();
+    }
+
+    private static boolean isAbove(End end, End reference, double margin) {
+        return end.isMinimum() && reference.isMinimum() && end.sumOfSquares() > reference.sumOfSquares() * (1 + margin);
+    }
+
+    /** Returns whether the best run has a root that only an {@link ExtrapolatedFold} reaches. */
+    private boolean isExtrapolated(ChunkedSeries series, Order order) {
+        return findBestRun(series, order).isExtrapolated();
+    }
+
+    /**
+     * Refines the best run of an extrapolated order, or a nested order's result if that is lower. The edge terms that the runs omit
+     * are large at such a root, and can reverse their ranking.
+     */
+    private End approximateMinimum(ChunkedSeries series, Order order) {
+        return approximateMinima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
+            SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
+            End best =
+                    levels.approximateMinimum(findBestRun(series, order).end().point());
+            for (Order nested : NestedOrders.listWithSmallerQ(order)) {
+                if (isExtrapolated(series, nested) && !isFarAbove(series, nested, best)) {
+                    End nestedEnd = approximateMinimum(series, nested);
+                    if (!(best.sumOfSquares() <= nestedEnd.sumOfSquares())) {
+                        best = levels.approximateMinimum(NestedOrders.embedPoint(nestedEnd.point(), nested, order));
+                    }
+                }
+            }
+            return best;
+        });
     }
 
     /** Compares runs on the first level of the summary, from the nested orders' best runs and from fixed points. */

@@ -50,6 +50,11 @@ final class ToeplitzObjective {
                 .reduce(Accuracy.NONE, (_, higher) -> higher);
     }
 
+    /** Returns whether all roots but that of the {@link ToeplitzFold} reach {@code accuracy} after the fold. */
+    boolean canFold(double[] coefficients, int lagCount, Accuracy accuracy) {
+        return findRemainingLagCount(coefficients, lagCount, accuracy) > 0;
+    }
+
     /** Returns a bound on what {@link #evaluate} holds at once. */
     long estimateBytes(int lagCount) {
         return (SEQUENCE_COUNT + order.getCoefficientCount()) * 2L * lagCount * Double.BYTES;
@@ -108,7 +113,7 @@ final class ToeplitzObjective {
                                 coefficients,
                                 lagCount,
                                 accuracy.getMinDecay() * Tapers.START / EXACT_TAPER_START)
-                        && findRemainingLagCount(coefficients, lagCount, accuracy) > 0);
+                        && canFold(coefficients, lagCount, accuracy));
     }
 
     private static boolean hasDecay(Order order, double[] coefficients, int lagCount, double minDecay) {

@@ -1,7 +1,9 @@
 package io.arimadb.model.start;
 
 import static io.arimadb.model.FitAssertions.TOLERANCE;
+import static io.arimadb.model.FitAssertions.UNSEEDED;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
+import static io.arimadb.model.FitAssertions.fitChunked;
 import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.readDemand;
 import static io.arimadb.model.TestSeries.simulateAr1;
@@ -16,6 +18,7 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.series.LocalSeries;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +86,23 @@ class StartingRuleTest {
         for (int q = 1; q < sums.size(); q++) {
             assertThat(sums.get(q)).as("q = %d", q).isLessThanOrEqualTo(sums.get(q - 1) * (1 + 1e-12));
         }
+    }
+
+    @Test
+    void fixedWeeklyProfileTakesFewStepsToTheMinimumOfTheZeroStart() {
+        double[] values = simulateAr1(3_000_000, 5);
+        Arrays.setAll(values, i -> values[i] + 10 * Math.sin(2 * Math.PI * i / 336));
+        String order = "(1,0,0)(0,1,1)[336]";
+
+        FittedModel model = fitChunked(values, order, FitOptions.DEFAULT, 3);
+
+        assertThat(model.coefficients()[1]).isLessThan(-0.984);
+        assertThat(model.iterationCount()).isLessThanOrEqualTo(2);
+        assertRelativelyClose(
+                order,
+                model.coefficients(),
+                fitChunked(values, order, UNSEEDED, 3).coefficients(),
+                TOLERANCE);
     }
 
     @Test

@@ -4,13 +4,16 @@ import static io.arimadb.model.TestSeries.rescaleValues;
 import static io.arimadb.model.TestSeries.simulateArma22;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.Evaluation;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.start.SummaryObjective.Estimate;
@@ -158,6 +161,42 @@ class SummaryObjectiveTest {
                 new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
 
         assertThat(estimate.accuracy()).isEqualTo(Accuracy.COARSE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void rootOnTheBoundOfAnOverDifferencedOrderLosesNoDigits(int d) {
+        double[] values = simulateArma22(1_000_000, 1);
+        Order order = Order.of(0, d, 2);
+        double[] theta = LagPolynomials.multiply(new double[] {1, 1e-6 - 1}, new double[] {1, d == 1 ? 0.5 : -0.99});
+        double[] coefficients = Arrays.copyOfRange(theta, 1, 3);
+
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
+
+        double expected = new SequentialObjective(MemorySegment.ofArray(values), order)
+                .evaluate(DoubleDoubles.fromDoubles(coefficients), DerivativeOrder.VALUE, Precision.COMPENSATED)
+                .sse();
+        assertThat(estimate.sumOfSquares().value()).isCloseTo(expected, within(1e-13 * expected));
+    }
+
+    /** The root decays by 3 over the lags. */
+    @Test
+    void extrapolatedFoldApproximatesTheRows() {
+        Order order = Order.parse("(1,0,0)(0,1,1)[336]");
+        double[] values = simulateArma22(2_000_000, 1);
+        Arrays.setAll(values, i -> values[i] + 10 * Math.sin(2 * Math.PI * i / 336));
+        double[] coefficients = {0.5, -0.996};
+
+        Quadratic actual = new SummaryObjective(LocalSeries.of(values, 2), order, 262_144)
+                .evaluate(coefficients, Accuracy.EXACT)
+                .sumOfSquares();
+
+        Evaluation expected = evaluateRows(values, order, coefficients);
+        assertThat(actual.value()).isCloseTo(expected.sse(), withinPercentage(0.05));
+        assertThat(actual.gradient()[1]).isCloseTo(expected.gradient()[1], withinPercentage(5));
+        assertThat(actual.hessian()[0][0]).isCloseTo(expected.hessian()[0][0], withinPercentage(0.1));
+        assertThat(actual.hessian()[1][1]).isCloseTo(expected.hessian()[1][1], withinPercentage(5));
     }
 
     private static Evaluation evaluateRows(double[] values, Order order, double[] coefficients) {
