@@ -1,5 +1,7 @@
 package io.arimadb.common;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Map;
@@ -24,10 +26,10 @@ public final class MemoryBudget {
 
     private final long capacityBytes;
     private final Lock lock = new ReentrantLock();
-    private final Condition released = lock.newCondition();
     private final Map<String, Long> bytesByUser = new ConcurrentHashMap<>();
     private final AtomicLong reservedBytes = new AtomicLong();
-    private final Set<Reservation> waiters = ConcurrentHashMap.newKeySet();
+    /** In order of arrival. It is changed under the lock. */
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
 
     public MemoryBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -105,14 +107,60 @@ public final class MemoryBudget {
         return reservation;
     }
 
+    /** A thread in {@link Reservation#resize}. The releasing thread grants its bytes, so no waiter wakes in vain. */
+    private final class Waiter {
+        private final Reservation reservation;
+        private final long requestedBytes;
+        private final long timeoutNanos;
+        private final Condition granted = lock.newCondition();
+        private long startNanos = System.nanoTime();
+        private boolean isGranted;
+
+        Waiter(Reservation reservation, long requestedBytes, Duration timeout) {
+            this.reservation = reservation;
+            this.requestedBytes = requestedBytes;
+            timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+        }
+
+        /** Returns false after the timeout. An interruption that follows the grant only sets the thread's flag. */
+        boolean waitForGrant() {
+            waiters.add(this);
+            try {
+                while (!isGranted && getRemainingNanos() > 0) {
+                    var _ = granted.awaitNanos(getRemainingNanos());
+                }
+            } catch (InterruptedException e) {
+                ArimadbException cancellation = Blocking.toCanceled(e);
+                if (!isGranted) {
+                    throw cancellation;
+                }
+            } finally {
+                waiters.remove(this);
+            }
+            return isGranted;
+        }
+
+        void observeRelease(Reservation other, long releasedBytes) {
+            if (!isGranted && reservation.resizeWithin(requestedBytes, getShareBytes(reservation.user))) {
+                isGranted = true;
+                granted.signal();
+            } else if (other.user.equals(reservation.user)
+                    && other.purpose.equals(reservation.purpose)
+                    && releasedBytes >= requestedBytes / 4) {
+                startNanos = System.nanoTime();
+            }
+        }
+
+        private long getRemainingNanos() {
+            return timeoutNanos - (System.nanoTime() - startNanos);
+        }
+    }
+
     /** Bytes that one user holds for one purpose. Shrinking always succeeds, and it can grow again after closing. */
     public final class Reservation implements AutoCloseable {
         private final String user;
         private final String purpose;
         private volatile long heldBytes;
-        private long requestedBytes;
-        private long deadlineNanos;
-        private long timeoutNanos;
 
         private Reservation(String user, String purpose) {
             this.user = user;
@@ -133,21 +181,11 @@ public final class MemoryBudget {
         public void resize(long byteCount, Duration timeout) {
             lock.lock();
             try {
-                requestedBytes = byteCount;
-                timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
-                deadlineNanos = System.nanoTime() + timeoutNanos;
-                while (!resizeWithin(byteCount, getShareBytes(user))) {
-                    long remainingNanos = deadlineNanos - System.nanoTime();
-                    if (byteCount > getMaxShareBytes() || remainingNanos <= 0) {
-                        throw createRefusal(byteCount);
-                    }
-                    waiters.add(this);
-                    var _ = released.awaitNanos(remainingNanos);
+                if (!resizeWithin(byteCount, getShareBytes(user))
+                        && (byteCount > getMaxShareBytes() || !new Waiter(this, byteCount, timeout).waitForGrant())) {
+                    throw createRefusal(byteCount);
                 }
-            } catch (InterruptedException e) {
-                throw Blocking.toCanceled(e);
             } finally {
-                waiters.remove(this);
                 lock.unlock();
             }
         }
@@ -205,15 +243,8 @@ public final class MemoryBudget {
             bytesByUser.remove(user, 0L);
             if (addedBytes < 0) {
                 waiters.forEach(waiter -> waiter.observeRelease(this, -addedBytes));
-                released.signalAll();
             }
             return true;
-        }
-
-        private void observeRelease(Reservation other, long releasedBytes) {
-            if (other.user.equals(user) && other.purpose.equals(purpose) && releasedBytes >= requestedBytes / 4) {
-                deadlineNanos = System.nanoTime() + timeoutNanos;
-            }
         }
 
         private ArimadbException createRefusal(long byteCount) {

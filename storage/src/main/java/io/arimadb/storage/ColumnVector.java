@@ -98,8 +98,11 @@ public final class ColumnVector {
         } else {
             appendLongs(source.longs, offset, count);
         }
-        if (!source.nulls.isEmpty()) {
-            source.getNulls(offset, count).stream().forEach(index -> nulls.set(firstIndex + index));
+        BitSet sourceNulls = source.nulls.isEmpty() ? source.nulls : source.getNulls(offset, count);
+        for (int start = sourceNulls.nextSetBit(0); start >= 0; ) {
+            int end = sourceNulls.nextClearBit(start);
+            nulls.set(firstIndex + start, firstIndex + end);
+            start = sourceNulls.nextSetBit(end);
         }
     }
 

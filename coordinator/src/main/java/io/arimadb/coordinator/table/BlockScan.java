@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import java.util.concurrent.Semaphore;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Blocking;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockScan {
     private final TableReader reader;
     private final BlockEntry block;
+    private final Semaphore fetchPermits;
     private final ScanBlockRequest.Builder request;
     private final long limit;
     private final long rowByteCount;
@@ -25,8 +27,9 @@ final class BlockScan {
 
     private record Page(RowBatch rows, boolean isLast) {}
 
-    BlockScan(TableReader reader, BlockEntry block, ScanRequest scan) {
+    BlockScan(TableReader reader, BlockEntry block, ScanRequest scan, Semaphore fetchPermits) {
         this.reader = reader;
+        this.fetchPermits = fetchPermits;
         this.block = block;
         request = ScanBlockRequest.newBuilder()
                 .setBlock(block.toVisibleBlock())
@@ -82,9 +85,14 @@ final class BlockScan {
         ScanBlockRequest pageRequest =
                 request.setLimit((int) Math.max(1, rowCount)).build();
         nextPage = new FutureTask<>(() -> {
+            Blocking.acquire(fetchPermits, 1);
+            try {
             ScanBlockResponse response = reader.readBlock(block, stub -> stub.scanBlock(pageRequest));
             return new Page(
                     RowBatchCodec.decode(response.getRows().toByteArray()), response.getRemainingRowCount() == 0);
+            } finally {
+                fetchPermits.release();
+            }
         });
         Thread.startVirtualThread(nextPage);
     }

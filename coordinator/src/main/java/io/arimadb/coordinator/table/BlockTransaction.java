@@ -310,11 +310,7 @@ final class BlockTransaction implements Transaction {
                 catalog,
                 state,
                 client,
-                (reader, request) -> new BudgetedScan(
-                        reader,
-                        request,
-                        tables.getBudget().openReservation(user.name(), "a table scan"),
-                        tables.getReclaimer()));
+                (reader, request) -> tables.openScan(user.name(), reader, request));
     }
 
     private CatalogState previewStatements() {

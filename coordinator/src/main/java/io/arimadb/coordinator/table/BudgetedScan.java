@@ -23,21 +23,21 @@ final class BudgetedScan implements RowCursor {
 
     /** Waits for memory, and starts fetching. */
     BudgetedScan(
-            TableReader reader,
-            ScanRequest request,
-            MemoryBudget.Reservation reservation,
-            IdleMemoryReclaimer reclaimer) {
+PagedScan scan, long rowBytes, MemoryBudget.Reservation reservation, IdleMemoryReclaimer reclaimer) {
+        this.scan = scan;
         this.reservation = reservation;
-        scan = request.order() == ScanRequest.RowOrder.UNORDERED
-                ? new UnorderedScan(reader, request)
-                : new OrderedScan(reader, request);
-        maxUsefulBytes = reader.listBlocks().stream()
-                .mapToLong(block ->
-                        2 * Math.min(block.rowCount(), request.limit()) * BlockScan.estimateRowBytes(block, request))
-                .sum();
+        maxUsefulBytes = 2 * rowBytes;
         scan.resume(reservePages());
         idleTimer = reclaimer.createTimer(this::suspendScan);
         idleTimer.start();
+    }
+
+    /** Returns the size of all rows that {@code request} can fetch. */
+    static long estimateRowBytes(TableReader reader, ScanRequest request) {
+        return reader.listBlocks().stream()
+                .mapToLong(block ->
+                        Math.min(block.rowCount(), request.limit()) * BlockScan.estimateRowBytes(block, request))
+                .sum();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import java.util.concurrent.Semaphore;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -41,7 +42,7 @@ final class OrderedScan implements PagedScan {
     private int bufferBytes;
     private long remainingLimit;
 
-    OrderedScan(TableReader reader, ScanRequest request) {
+    OrderedScan(TableReader reader, ScanRequest request, Semaphore fetchPermits) {
         range = request.range();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
         keyColumnIndex = request.columnIndexes().size();
@@ -53,7 +54,7 @@ final class OrderedScan implements PagedScan {
         var pageRequest = new ScanRequest(request.tableName(), columnIndexes, range, request.order(), request.limit());
         unreachedBlocks = new BlockQueue(
                 ImmutableList.sortedCopyOf(Comparator.comparingLong(this::getFirstRank), reader.listBlocks()),
-                block -> new BlockScan(reader, block, pageRequest));
+                block -> new BlockScan(reader, block, pageRequest, fetchPermits));
     }
 
     @Override

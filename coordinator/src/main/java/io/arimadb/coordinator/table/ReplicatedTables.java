@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
@@ -27,6 +30,12 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     private static final int MAX_WRITE_BYTES_PER_CORE = 16 << 20;
 
+    /** A user's page fetches in flight. More would only queue in the workers' channels, ahead of other users' calls. */
+    private static final int MAX_FETCHES_PER_USER = 64;
+
+    private final LoadingCache<String, Semaphore> fetchPermitsByUser = CacheBuilder.newBuilder()
+            .weakValues()
+            .build(CacheLoader.from(() -> new Semaphore(MAX_FETCHES_PER_USER, true)));
     private final Catalog catalog;
     private final BlockClient client;
     private final BlockPlacement placement;
@@ -67,6 +76,15 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     MemoryBudget getBudget() {
         return budget;
+    }
+
+    RowCursor openScan(String user, TableReader reader, ScanRequest request) {
+        Semaphore fetchPermits = fetchPermitsByUser.getUnchecked(user);
+        PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED
+                ? new UnorderedScan(reader, request, fetchPermits)
+                : new OrderedScan(reader, request, fetchPermits);
+        return new BudgetedScan(
+                scan, BudgetedScan.estimateRowBytes(reader, request), budget.openReservation(user, "a table scan"), reclaimer);
     }
 
     IdleMemoryReclaimer getReclaimer() {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import java.util.concurrent.Semaphore;
 import io.arimadb.storage.RowBatch;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,8 @@ final class UnorderedScan implements PagedScan {
     private int pageBytes;
     private long remainingLimit;
 
-    UnorderedScan(TableReader reader, ScanRequest request) {
-        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request));
+    UnorderedScan(TableReader reader, ScanRequest request, Semaphore fetchPermits) {
+        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request, fetchPermits));
         remainingLimit = request.limit();
     }
 

@@ -1,5 +1,9 @@
 package io.arimadb.sql.query.process;
 
+import java.util.concurrent.Semaphore;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
@@ -50,11 +54,17 @@ public final class QueryProcessPool implements AutoCloseable {
     /** Users who lost a process that has no replacement yet. They do not get the last free one. */
     private final Set<String> restrictedUsers = new HashSet<>();
 
+    /** Only the head of each queue waits in this pool's monitor. Hundreds of threads there would starve other users. */
+    private final LoadingCache<QueueKey, Semaphore> turnsByQueue =
+            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(1, true)));
+
     private final BackgroundLoop monitor;
     private final long creationNanos = System.nanoTime();
     private int targetProcessCount = 1;
     private long lastFreeNanos = System.nanoTime();
     private boolean isClosed;
+
+    private record QueueKey(String user, boolean readsTables) {}
 
     private static final class Member {
         final QueryProcess process;
@@ -150,10 +160,19 @@ public final class QueryProcessPool implements AutoCloseable {
         monitor = BackgroundLoop.start("query-process-monitor", MONITOR_INTERVAL, this::monitorProcesses);
     }
 
-    synchronized Lease acquireProcess(String user, boolean readsTables) {
+    Lease acquireProcess(String user, boolean readsTables) {
         long startNanos = System.nanoTime();
-        while (!isClosed) {
+        Semaphore turn = turnsByQueue.getUnchecked(new QueueKey(user, readsTables));
+        Blocking.acquire(turn, 1);
+        try {
+            return waitForProcess(user, readsTables, startNanos);
+        } finally {
+            turn.release();
+        }
+    }
 
+    private synchronized Lease waitForProcess(String user, boolean readsTables, long startNanos) {
+        while (!isClosed) {
             Optional<Member> own = findOwnProcess(user, readsTables);
             Optional<Member> chosen =
                     own.isPresent() ? own.filter(member -> member.canStart(readsTables)) : chooseProcess(user);
