@@ -1,5 +1,6 @@
 package io.arimadb.common;
 
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.Objects;
@@ -65,6 +66,16 @@ public final class Blocking {
             semaphore.acquire(permitCount);
         } catch (InterruptedException e) {
             throw toCanceled(e);
+        }
+    }
+
+    /** Runs {@code action} while holding one permit of {@code semaphore}. */
+    public static <T> T callWithPermit(Semaphore semaphore, Supplier<T> action) {
+        acquire(semaphore, 1);
+        try {
+            return action.get();
+        } finally {
+            semaphore.release();
         }
     }
 

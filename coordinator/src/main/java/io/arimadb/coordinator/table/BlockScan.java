@@ -84,16 +84,11 @@ final class BlockScan {
         long rowCount = Math.min(pageByteCount / rowByteCount, limit - request.getOffset());
         ScanBlockRequest pageRequest =
                 request.setLimit((int) Math.max(1, rowCount)).build();
-        nextPage = new FutureTask<>(() -> {
-            Blocking.acquire(fetchPermits, 1);
-            try {
+        nextPage = new FutureTask<>(() -> Blocking.callWithPermit(fetchPermits, () -> {
             ScanBlockResponse response = reader.readBlock(block, stub -> stub.scanBlock(pageRequest));
             return new Page(
                     RowBatchCodec.decode(response.getRows().toByteArray()), response.getRemainingRowCount() == 0);
-            } finally {
-                fetchPermits.release();
-            }
-        });
+        }));
         Thread.startVirtualThread(nextPage);
     }
 }

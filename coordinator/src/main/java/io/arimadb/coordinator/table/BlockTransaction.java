@@ -410,7 +410,7 @@ final class BlockTransaction implements Transaction {
                         sliceRowCount,
                         Math.min(rows.getRowCount() - offset, BlockEncoder.MAX_ROW_COUNT - buffer.getRowCount()));
                 reserveBuffer(count, rows.getByteSize() * count / rows.getRowCount());
-                buffer.appendRows(rows, offset, count);
+                tables.appendRows(user.name(), buffer, rows, offset, count);
                 offset += count;
                 if (buffer.getRowCount() == BlockEncoder.MAX_ROW_COUNT
                         || buffer.getByteSize() >= BlockEncoder.TARGET_BYTE_SIZE) {

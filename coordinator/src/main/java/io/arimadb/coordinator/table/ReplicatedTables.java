@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.common.KeyedSemaphore;
 import com.google.common.cache.LoadingCache;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.CacheBuilder;
@@ -33,9 +34,11 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     /** A user's page fetches in flight. More would only queue in the workers' channels, ahead of other users' calls. */
     private static final int MAX_FETCHES_PER_USER = 64;
 
-    private final LoadingCache<String, Semaphore> fetchPermitsByUser = CacheBuilder.newBuilder()
-            .weakValues()
-            .build(CacheLoader.from(() -> new Semaphore(MAX_FETCHES_PER_USER, true)));
+    private final KeyedSemaphore<String> fetchPermitsByUser = new KeyedSemaphore<>(MAX_FETCHES_PER_USER);
+    /** Sessions have a thread each, so one user's inserts would otherwise take all cores from the other users. */
+    private final KeyedSemaphore<String> appendPermitsByUser =
+            new KeyedSemaphore<>(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+
     private final Catalog catalog;
     private final BlockClient client;
     private final BlockPlacement placement;
@@ -78,8 +81,16 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         return budget;
     }
 
+    /** Calls {@link RowBatch.Builder#appendRows} once {@code user} has a core for it. */
+    void appendRows(String user, RowBatch.Builder buffer, RowBatch rows, int offset, int count) {
+        var _ = Blocking.callWithPermit(appendPermitsByUser.getSemaphore(user), () -> {
+            buffer.appendRows(rows, offset, count);
+            return count;
+        });
+    }
+
     RowCursor openScan(String user, TableReader reader, ScanRequest request) {
-        Semaphore fetchPermits = fetchPermitsByUser.getUnchecked(user);
+        Semaphore fetchPermits = fetchPermitsByUser.getSemaphore(user);
         PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED
                 ? new UnorderedScan(reader, request, fetchPermits)
                 : new OrderedScan(reader, request, fetchPermits);

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.process;
 
+import io.arimadb.common.KeyedSemaphore;
 import java.util.concurrent.Semaphore;
 import com.google.common.cache.LoadingCache;
 import com.google.common.cache.CacheLoader;
@@ -55,8 +56,7 @@ public final class QueryProcessPool implements AutoCloseable {
     private final Set<String> restrictedUsers = new HashSet<>();
 
     /** Only the head of each queue waits in this pool's monitor. Hundreds of threads there would starve other users. */
-    private final LoadingCache<QueueKey, Semaphore> turnsByQueue =
-            CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(1, true)));
+    private final KeyedSemaphore<QueueKey> queues = new KeyedSemaphore<>(1);
 
     private final BackgroundLoop monitor;
     private final long creationNanos = System.nanoTime();
@@ -162,13 +162,8 @@ public final class QueryProcessPool implements AutoCloseable {
 
     Lease acquireProcess(String user, boolean readsTables) {
         long startNanos = System.nanoTime();
-        Semaphore turn = turnsByQueue.getUnchecked(new QueueKey(user, readsTables));
-        Blocking.acquire(turn, 1);
-        try {
-            return waitForProcess(user, readsTables, startNanos);
-        } finally {
-            turn.release();
-        }
+        return Blocking.callWithPermit(
+                queues.getSemaphore(new QueueKey(user, readsTables)), () -> waitForProcess(user, readsTables, startNanos));
     }
 
     private synchronized Lease waitForProcess(String user, boolean readsTables, long startNanos) {
