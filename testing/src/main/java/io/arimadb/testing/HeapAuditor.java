@@ -1,5 +1,6 @@
 package io.arimadb.testing;
 
+import java.util.function.ToLongFunction;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import java.time.Duration;
@@ -25,21 +26,13 @@ public final class HeapAuditor implements AutoCloseable {
     /** A forced collection pauses the process, and must not dominate the run. */
     private static final Duration DELAY_AFTER_COLLECTION = Duration.ofSeconds(5);
 
+    private final ToLongFunction<HeapUsage> limitBytes;
     private final List<BackgroundLoop> loops;
     private final Map<String, String> violationsByNode = new ConcurrentSkipListMap<>();
     private final AtomicInteger collectionCount = new AtomicInteger();
 
     /** One process's heap after a garbage collection. */
     public record HeapUsage(long liveBytes, long unreservedBytes, long budgetBytes) {
-        /** Returns a quarter of the heap, which leaves another quarter to the collector when the budget is full. */
-        long getLimitBytes() {
-            return Math.max(MIN_LIMIT_BYTES, budgetBytes / 2);
-        }
-
-        boolean isOverLimit() {
-            return unreservedBytes > getLimitBytes();
-        }
-
         @Override
         public String toString() {
             return "%d MiB live, %d MiB reserved of %d MiB"
@@ -47,8 +40,16 @@ public final class HeapAuditor implements AutoCloseable {
         }
     }
 
-    /** Starts watching the nodes that {@code cluster} has now. */
+    /**
+     * Starts watching the nodes that {@code cluster} has now. A quarter of the heap may be unreserved, which leaves another
+     * quarter to the collector when the budget is full.
+     */
     public HeapAuditor(ProcessCluster cluster) {
+        this(cluster, usage -> Math.max(MIN_LIMIT_BYTES, usage.budgetBytes() / 2));
+    }
+
+    HeapAuditor(ProcessCluster cluster, ToLongFunction<HeapUsage> limitBytes) {
+        this.limitBytes = limitBytes;
         loops = Stream.concat(cluster.getCoordinators().stream(), cluster.getWorkers().stream())
                 .map(node -> BackgroundLoop.start("heap-audit-" + node, POLL_INTERVAL, () -> auditNode(node)))
                 .toList();
@@ -74,19 +75,23 @@ public final class HeapAuditor implements AutoCloseable {
     }
 
     private void auditNode(ProcessNode node) {
-        Optional<HeapUsage> usage = readUsage(node).filter(HeapUsage::isOverLimit);
+        Optional<HeapUsage> usage = readUsage(node).filter(this::isOverLimit);
         if (usage.isEmpty() || violationsByNode.containsKey(node.toString())) {
             return;
         }
         for (int count = 0; count < CONFIRMATION_COUNT && usage.isPresent(); count++) {
             collectionCount.incrementAndGet();
-            usage = measureHeap(node).filter(HeapUsage::isOverLimit);
+            usage = measureHeap(node).filter(this::isOverLimit);
         }
         usage.ifPresent(confirmed -> violationsByNode.put(
                 node.toString(),
                 "%s has %s; at most %d MiB may be unreserved"
-                        .formatted(node, confirmed, confirmed.getLimitBytes() / MIB)));
+                        .formatted(node, confirmed, limitBytes.applyAsLong(confirmed) / MIB)));
         Blocking.sleep(DELAY_AFTER_COLLECTION);
+    }
+
+    private boolean isOverLimit(HeapUsage usage) {
+        return usage.unreservedBytes() > limitBytes.applyAsLong(usage);
     }
 
     /** Releases before 0.3.0 lack the metrics, and so count as 0. */

@@ -55,11 +55,11 @@ enum Scenario {
             .withChunkRows(8192)),
     /** The chunks are shorter than the state. */
     SHORT_CHUNKS(new Load(1, _ -> runSearches("overload_load", 1, "(1,0,1)(0,1,1)[336]")).withChunkRows(200)),
-    /** Each of six tables has 156,250 chunks. */
+    /** Each of six tables has 125,000 chunks, which is near the limit for one series. */
     MANY_CHUNKS(new Load(
                     1,
                     _ -> IntStream.range(0, 6)
-                            .mapToObj(index -> createSearches("overload_chunks" + index, 1, "(1,0,1)"))
+                            .mapToObj(index -> createSearches("overload_chunks" + index, 16_000_000, 1, "(1,0,1)"))
                             .flatMap(List::stream)
                             .toList())
             .withChunkRows(128));
@@ -149,17 +149,17 @@ enum Scenario {
     }
 
     private static List<String> runSearches(String tableName, int searchCount, String orders) {
-        return concat(createSearches(tableName, searchCount, orders), List.of("DROP TABLE " + tableName));
+        return concat(createSearches(tableName, 20_000_000, searchCount, orders), List.of("DROP TABLE " + tableName));
     }
 
-    /** Submits all searches on 2e7 load-shaped rows, and then waits for each, which its request id names. */
-    private static List<String> createSearches(String tableName, int searchCount, String orders) {
+    /** Submits all searches on load-shaped rows, and then waits for each, which its request id names. */
+    private static List<String> createSearches(String tableName, int rowCount, int searchCount, String orders) {
         List<String> calls = Stream.generate(() ->
                         "('%s', 'value', '%s', request_id => '%s')".formatted(tableName, orders, UUID.randomUUID()))
                 .limit(searchCount)
                 .toList();
         List<String> statements =
-                new ArrayList<>(List.of("DROP TABLE IF EXISTS " + tableName, generateLoad(tableName, 20_000_000)));
+                new ArrayList<>(List.of("DROP TABLE IF EXISTS " + tableName, generateLoad(tableName, rowCount)));
         calls.forEach(call -> statements.add("SELECT * FROM arima_submit" + call));
         // The cast turns a failed fit into an error that quotes its cause.
         calls.forEach(call -> statements.add("SELECT CAST(error AS bigint) FROM arima_fit" + call));

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.coordinator.catalog.BlockEntry;
+import java.util.List;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.storage.RowBatch;
@@ -11,11 +13,15 @@ final class BudgetedScan implements RowCursor {
     private static final int MAX_PAGE_DIVISOR = 16;
     private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
+    /** A suspended scan keeps a request and an offset for each block. */
+    private static final long SUSPENDED_BYTES_PER_BLOCK = 512;
+
     private final PagedScan scan;
     private final MemoryBudget.Reservation reservation;
     private final IdleMemoryReclaimer.Timer idleTimer;
     /** Twice the size of all rows, since a column's array doubles when it grows. */
     private final long maxUsefulBytes;
+    private final long suspendedBytes;
 
     private long lastBatchBytes;
     private boolean isSuspended;
@@ -23,21 +29,17 @@ final class BudgetedScan implements RowCursor {
 
     /** Waits for memory, and starts fetching. */
     BudgetedScan(
-PagedScan scan, long rowBytes, MemoryBudget.Reservation reservation, IdleMemoryReclaimer reclaimer) {
+PagedScan scan, List<BlockEntry> blocks, ScanRequest request, MemoryBudget.Reservation reservation, IdleMemoryReclaimer reclaimer) {
         this.scan = scan;
         this.reservation = reservation;
-        maxUsefulBytes = 2 * rowBytes;
+        suspendedBytes = SUSPENDED_BYTES_PER_BLOCK * blocks.size();
+        maxUsefulBytes = suspendedBytes + blocks.stream()
+                .mapToLong(block ->
+                        2 * Math.min(block.rowCount(), request.limit()) * BlockScan.estimateRowBytes(block, request))
+                .sum();
         scan.resume(reservePages());
         idleTimer = reclaimer.createTimer(this::suspendScan);
         idleTimer.start();
-    }
-
-    /** Returns the size of all rows that {@code request} can fetch. */
-    static long estimateRowBytes(TableReader reader, ScanRequest request) {
-        return reader.listBlocks().stream()
-                .mapToLong(block ->
-                        Math.min(block.rowCount(), request.limit()) * BlockScan.estimateRowBytes(block, request))
-                .sum();
     }
 
     @Override
@@ -73,7 +75,7 @@ PagedScan scan, long rowBytes, MemoryBudget.Reservation reservation, IdleMemoryR
     private synchronized void suspendScan() {
         isSuspended = true;
         scan.suspend();
-        reservation.shrinkTo(2 * lastBatchBytes);
+        reservation.shrinkTo(suspendedBytes + 2 * lastBatchBytes);
     }
 
     /** Returns the divisor of the page sizes that fit. */

@@ -95,7 +95,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 ? new UnorderedScan(reader, request, fetchPermits)
                 : new OrderedScan(reader, request, fetchPermits);
         return new BudgetedScan(
-                scan, BudgetedScan.estimateRowBytes(reader, request), budget.openReservation(user, "a table scan"), reclaimer);
+                scan, reader.listBlocks(), request, budget.openReservation(user, "a table scan"), reclaimer);
     }
 
     IdleMemoryReclaimer getReclaimer() {

@@ -38,6 +38,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class IdleMemoryTest {
     private static final String USER = User.FIRST_ADMINISTRATOR;
     private static final long SPARE_BYTES = 24 << 20;
+    /** What a suspended scan of ten blocks keeps. */
+    private static final long BLOCK_STATE_BYTES = 10 * 512;
+
     private static InProcessCluster cluster;
 
     private MemoryBudget.Reservation otherWork;
@@ -82,14 +85,14 @@ class IdleMemoryTest {
             List<TestTables.Row> expectedRows = readRows(view, table, KeyRange.ALL, order, ScanRequest.NO_LIMIT);
             try (RowCursor scan =
                     view.scanRows(new ScanRequest(table, List.of(0, 1), KeyRange.ALL, order, ScanRequest.NO_LIMIT))) {
-                waitUntil(() -> getWorkBytes() == 0);
+                waitUntil(() -> getWorkBytes() == BLOCK_STATE_BYTES);
                 for (RowBatch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                     for (int index = 0; index < batch.getRowCount(); index++) {
                         rows.add(new TestTables.Row(batch.getLong(0, index), batch.getDouble(1, index)));
                     }
                     long batchBytes = batch.getByteSize();
                     if (batchBytes > 100_000) {
-                        waitUntil(() -> getWorkBytes() <= 2 * batchBytes);
+                        waitUntil(() -> getWorkBytes() <= BLOCK_STATE_BYTES + 2 * batchBytes);
                     }
                 }
                 assertThat(getWorkBytes()).isZero();

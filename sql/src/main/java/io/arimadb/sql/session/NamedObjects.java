@@ -16,7 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** A session's prepared statements or portals, within limits. A new unnamed object replaces the previous one. */
 public final class NamedObjects<T> {
 
-    private record Entry<T>(T value, int byteCount, long sequenceNumber) {}
+    /** A driver prepares COMMIT and ROLLBACK under names, and they must not wait. */
+    private static final int TINY_OBJECT_BYTES = 32;
+    /** A session's first small objects do not wait either. */
+    private static final int MAX_UNRESERVED_BYTES = 64 << 10;
+    /** A plan and its entry, apart from the text. */
+    private static final int OBJECT_OVERHEAD_BYTES = 1 << 10;
+
+    private record Entry<T>(T value, int byteCount, long heapBytes, long sequenceNumber) {}
 
     private final Map<String, Entry<T>> entries = new HashMap<>();
     private final String kind;
@@ -58,8 +65,11 @@ public final class NamedObjects<T> {
                     totalByteCount + byteCount,
                     SqlLimits.MAX_SESSION_OBJECT_BYTES);
         }
-        reserveBytes(byteCount);
-        entries.put(name, new Entry<>(value, byteCount, createdCount++));
+        long heapBytes = estimateHeapBytes(name, byteCount);
+        if (heapBytes > 0) {
+            reservation.resize(reservation.getByteCount() + heapBytes, SqlLimits.MEMORY_TIMEOUT);
+        }
+        entries.put(name, new Entry<>(value, byteCount, heapBytes, createdCount++));
         totalByteCount += byteCount;
     }
 
@@ -77,7 +87,7 @@ public final class NamedObjects<T> {
         Entry<T> entry = entries.remove(name);
         if (entry != null) {
             totalByteCount -= entry.byteCount();
-            reserveBytes(-entry.byteCount());
+            reservation.shrinkTo(reservation.getByteCount() - entry.heapBytes());
             closer.accept(entry.value());
         }
     }
@@ -99,12 +109,12 @@ public final class NamedObjects<T> {
         }
     }
 
-    /** Small objects are bounded by their number, and must not wait. */
-    private void reserveBytes(int addedByteCount) {
-        if (Math.abs(addedByteCount) > StatementMemory.SMALL_BYTES) {
-            reservation.resize(
-                    reservation.getByteCount() + (long) addedByteCount * heapBytesPerByte, SqlLimits.MEMORY_TIMEOUT);
-        }
+    /** Returns 0 for a small object that must not wait. A session has only one unnamed object. */
+    private long estimateHeapBytes(String name, int byteCount) {
+        long sessionBytes = (entries.size() + 1L) * OBJECT_OVERHEAD_BYTES + (totalByteCount + byteCount) * heapBytesPerByte;
+        boolean isExempt = byteCount <= TINY_OBJECT_BYTES
+                || (byteCount <= StatementMemory.SMALL_BYTES && (name.isEmpty() || sessionBytes <= MAX_UNRESERVED_BYTES));
+        return isExempt ? 0 : OBJECT_OVERHEAD_BYTES + (long) byteCount * heapBytesPerByte;
     }
 
     /** Returns an action that closes the objects that are created from now on. */

@@ -108,6 +108,19 @@ class OverloadTest extends SqlTestBase {
     }
 
     @Test
+    void manySmallCursorsAreReserved() throws SQLException {
+        execute(analyst, "BEGIN");
+        for (int index = 0; index < 40; index++) {
+            execute(analyst, "DECLARE c%d CURSOR FOR SELECT '%s'".formatted(index, "x".repeat(500)));
+        }
+        assertThat(budget.getUserBytes(USER)).isGreaterThan(40 * 500);
+        try (var _ = fillShare()) {
+            execute(analyst, "ROLLBACK");
+        }
+        assertThat(budget.getUserBytes(USER)).isZero();
+    }
+
+    @Test
     void canceledSessionWhoseClientDoesNotReadIsClosed() throws SQLException {
         PGConnection client = analyst.unwrap(PGConnection.class);
         String activity = "SELECT state FROM pg_stat_activity WHERE pid = " + client.getBackendPID();
