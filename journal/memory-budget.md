@@ -40,9 +40,78 @@ column is the slowest of another user's searches on 20,000 rows, whose median is
 | 343 ordered cursors | Open in 5 s | 122 open and 221 are refused, in 6 s | 0.96 s, 1.19 s (1.16 and 2.73 s) |
 | 500 connections | Administrator locked out | 449 connect, and so do others | 0.10 s, 0.17 s |
 
-The cursors miss the goal of 1 s. The cause is not established; the budget bounds their memory, but not their concurrent scans
-on the one worker.
+The cursors missed the goal of 1 s; [below](#one-users-threads) is what a profile showed later.
 
 With 400,000 fits stored, `arima_fits WHERE status = 'running'` takes 4.0 s if every fit is decoded. Reading only unfinished
 searches gave 15 ms, and 76 ms for 40 polls at once. Also removing the condition, so that DuckDB is not needed, gave 2 ms and
 4 ms (maximum 14 ms). No fit was running during these polls.
+
+## Holes in the first version
+
+With 2 GiB coordinators, release 0.2.0 still ran out of heap, or let idle work starve others. Reading the code gave the causes:
+
+| Load | Cause | Change |
+|---|---|---|
+| 160 cursors over a forecast of 100,000 steps | A function's rows were never reserved, and each step was three objects | 400 bytes a step while it is computed, then 80. Row objects are made as they are read |
+| 150 inserts into 1,600 columns | A batch had 1,024 rows, which is 13 MB, before it reached the reserved buffer | A batch has 64 KiB |
+| One transaction, 215 tables | A table's buffer waited for memory that the transaction's other buffers held | The largest are written first, and all of them before any wait |
+| 20 idle cursors, or three open loads | "Nothing is taken back", above, was wrong. Each user took a third of the rest, which leaves (2/3)^20 | Idle work releases, and optional memory leaves a third of the budget |
+| Not observed: 1,000 portals of 4 KiB in each session | Small objects were "bounded by their number", at 32 MB a session | Only a session's first 64 KiB are exempt |
+| Not observed: a worker's generator beside its other work | It had a third of the heap outside the budget | It reserves, as do compactions and copies |
+
+### Idle work
+
+| Option | Why not, or why |
+|---|---|
+| Shrink a reservation to what is in use | Enough for a cursor that has just opened, but one that has read far really holds 96 MiB. Not built |
+| Release at the end of each statement | Each FETCH would read every block's page again, and each INSERT would write a block. Not built |
+| The session's thread releases at a socket timeout | No locking, but it misses a session that is blocked in a write. Not built |
+| A timer for each scan and transaction | Chosen. A scan drops its pages and rewinds each block's offset; a transaction writes its buffers. The timeout is 10 s, and 0.2 s under pressure, so a slow client pays for reading again only when someone gains |
+
+Twenty idle cursors of twenty users now keep 12 MiB reserved. All 343 cursors of one user open, where 221 were refused.
+
+### Finding the next hole
+
+Each process reports its heap after a collection, less the bytes reserved at that moment. After a young collection that includes
+old garbage: the wide inserts showed 1,617 MiB before a full collection and 490 after it. So `HeapAuditor` treats the figure as an
+upper bound, and forces full collections only when it is over the limit. They pause a loaded coordinator for 0.15 to 0.9 s, which
+the other user's times below include.
+
+With 85 forecast cursors open, 633 MiB were live and 648 reserved. An idle coordinator has 22 to 47 MiB outside the budget. A worker
+has 165 MiB, most of it presumably the 128 MiB pool of `BufferLease`, and reached 352 MiB after several sorts. That is under
+the limit of 512 MiB, but it is not reserved.
+
+### One user's threads
+
+We had guessed that the other user's search queued behind scans on the worker. A flight recording of 200 forecasts, 150 wide
+inserts and 343 cursors showed waits inside the coordinator instead:
+
+| Wait | Longest | Change |
+|---|---|---|
+| The monitor of `QueryProcessPool`, which woke all waiting sessions at each release | 4.0 s | Only the head of each user's queue waits there. Afterwards 0.5 s |
+| The budget's lock, likewise | 1.1 s | The releasing thread grants the bytes. The lock stayed contended while 150 threads were runnable |
+| Calls through the coordinator's own RPC threads, beside thousands of page fetches | 0.6 s | 64 fetches in flight for each user |
+| A core, among 150 inserting threads | | One user's appends take at most half of the cores |
+
+The other user's slowest search, with one worker, 2 GiB heaps and JVMs sized for 4 cores. These are single runs on 32 shared cores
+with a load of 6 to 80, so the load explains more of the differences than the changes do. The first three changes were not timed alone.
+
+| Scenario | Before | First three changes | All four |
+|---|---|---|---|
+| `FORECASTS` | 3.1 s, 4.3 s | 3.5 s, 1.0 s | 1.0 s |
+| `WIDE_INSERTS` | 1.0 s, 5.0 s | 19 s (load 80), 2.8 s | 1.1 s |
+| `CURSORS` | 0.7 s, 2.4 s | 4.4 s (load 80), 2.3 s | 1.8 s |
+
+These three still miss 1 s. The other scenarios that were run met it: `FORECAST_CURSORS` 0.69 s, `INSERTS` 0.56, `IDLE_CURSORS` 0.43,
+`BACKTESTS` 0.35, `WORKER_LOAD` 0.32, `TRANSACTIONS` 0.30, `GAP_FORECASTS` 0.30, `GAP_DIAGNOSTICS` 0.23, `MANY_TABLES` 0.23,
+`OPEN_LOADS` 0.21, `DISCONNECTIONS` 0.09 and `CLEANED_DIRECTORY` 0.06.
+
+### Disconnections and the temporary directory
+
+A session's thread does not read its socket while it computes, and Java has no `POLLRDHUP`. So another thread reads ahead, without
+consuming, twice a second during a long statement. A killed psql's query was gone 1.5 s later.
+
+A query process's socket stays in the temporary directory, because a socket's path is limited to about 100 bytes and a data
+directory's is not. Loopback TCP would need no file, but would need authentication. DuckDB's library could always come from the data
+directory, but that would break installations whose data volume is `noexec` or full. So it is the second choice, after a failed
+start. On a real `noexec` mount the first query took 2.5 s, and the first after a cleanup 2.1 s, both on a loaded machine.

@@ -1,6 +1,5 @@
 package io.arimadb.common;
 
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** Blocking calls that report thread interruption as {@link ErrorCode#QUERY_CANCELED}. */
 public final class Blocking {

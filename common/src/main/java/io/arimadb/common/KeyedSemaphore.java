@@ -10,7 +10,8 @@ public final class KeyedSemaphore<K> {
     private final LoadingCache<K, Semaphore> semaphores;
 
     public KeyedSemaphore(int permitCount) {
-        semaphores = CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(permitCount, true)));
+        semaphores =
+                CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new Semaphore(permitCount, true)));
     }
 
     /** Returns {@code key}'s semaphore, which stays the same while it is referenced. */

@@ -1,6 +1,5 @@
 package io.arimadb.testing;
 
-import java.util.function.ToLongFunction;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.table;
 
-import java.util.concurrent.Semaphore;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Blocking;
@@ -12,6 +11,7 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the selected rows of one block in pages, fetching each page while the previous one is consumed. */

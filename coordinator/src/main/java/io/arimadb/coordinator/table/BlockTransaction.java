@@ -307,10 +307,7 @@ final class BlockTransaction implements Transaction {
 
     private SnapshotView createView(CatalogState state) {
         return new SnapshotView(
-                catalog,
-                state,
-                client,
-                (reader, request) -> tables.openScan(user.name(), reader, request));
+                catalog, state, client, (reader, request) -> tables.openScan(user.name(), reader, request));
     }
 
     private CatalogState previewStatements() {

@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.coordinator.catalog.BlockEntry;
-import java.util.List;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.storage.RowBatch;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sizes a scan's pages to the memory budget, and suspends the scan while nobody reads it. */
@@ -21,6 +21,7 @@ final class BudgetedScan implements RowCursor {
     private final IdleMemoryReclaimer.Timer idleTimer;
     /** Twice the size of all rows, since a column's array doubles when it grows. */
     private final long maxUsefulBytes;
+
     private final long suspendedBytes;
 
     private long lastBatchBytes;
@@ -29,14 +30,20 @@ final class BudgetedScan implements RowCursor {
 
     /** Waits for memory, and starts fetching. */
     BudgetedScan(
-PagedScan scan, List<BlockEntry> blocks, ScanRequest request, MemoryBudget.Reservation reservation, IdleMemoryReclaimer reclaimer) {
+            PagedScan scan,
+            List<BlockEntry> blocks,
+            ScanRequest request,
+            MemoryBudget.Reservation reservation,
+            IdleMemoryReclaimer reclaimer) {
         this.scan = scan;
         this.reservation = reservation;
         suspendedBytes = SUSPENDED_BYTES_PER_BLOCK * blocks.size();
-        maxUsefulBytes = suspendedBytes + blocks.stream()
-                .mapToLong(block ->
-                        2 * Math.min(block.rowCount(), request.limit()) * BlockScan.estimateRowBytes(block, request))
-                .sum();
+        maxUsefulBytes = suspendedBytes
+                + blocks.stream()
+                        .mapToLong(block -> 2
+                                * Math.min(block.rowCount(), request.limit())
+                                * BlockScan.estimateRowBytes(block, request))
+                        .sum();
         scan.resume(reservePages());
         idleTimer = reclaimer.createTimer(this::suspendScan);
         idleTimer.start();

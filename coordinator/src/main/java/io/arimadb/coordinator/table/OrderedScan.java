@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.table;
 
-import java.util.concurrent.Semaphore;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,10 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.common.KeyedSemaphore;
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.IdleMemoryReclaimer;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;

@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.table;
 
-import java.util.concurrent.Semaphore;
 import io.arimadb.storage.RowBatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

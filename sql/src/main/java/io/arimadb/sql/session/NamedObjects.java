@@ -111,9 +111,11 @@ public final class NamedObjects<T> {
 
     /** Returns 0 for a small object that must not wait. A session has only one unnamed object. */
     private long estimateHeapBytes(String name, int byteCount) {
-        long sessionBytes = (entries.size() + 1L) * OBJECT_OVERHEAD_BYTES + (totalByteCount + byteCount) * heapBytesPerByte;
+        long sessionBytes =
+                (entries.size() + 1L) * OBJECT_OVERHEAD_BYTES + (totalByteCount + byteCount) * heapBytesPerByte;
         boolean isExempt = byteCount <= TINY_OBJECT_BYTES
-                || (byteCount <= StatementMemory.SMALL_BYTES && (name.isEmpty() || sessionBytes <= MAX_UNRESERVED_BYTES));
+                || (byteCount <= StatementMemory.SMALL_BYTES
+                        && (name.isEmpty() || sessionBytes <= MAX_UNRESERVED_BYTES));
         return isExempt ? 0 : OBJECT_OVERHEAD_BYTES + (long) byteCount * heapBytesPerByte;
     }
 

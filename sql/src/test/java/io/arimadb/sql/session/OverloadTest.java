@@ -36,7 +36,9 @@ class OverloadTest extends SqlTestBase {
     void checkThatAllMemoryIsReleased() throws SQLException {
         analyst.close();
         connection.close();
-        await().atMost(TIMEOUT).until(() -> budget.getReservedBytes() == budget.getUserBytes("(caches)") + budget.getUserBytes("(chunks)"));
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        budget.getReservedBytes() == budget.getUserBytes("(caches)") + budget.getUserBytes("(chunks)"));
     }
 
     /** Series that earlier tests left in the cache hold a part of the budget. */

@@ -1,14 +1,10 @@
 package io.arimadb.sql.query.process;
 
-import io.arimadb.common.KeyedSemaphore;
-import java.util.concurrent.Semaphore;
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.KeyedSemaphore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -163,7 +159,8 @@ public final class QueryProcessPool implements AutoCloseable {
     Lease acquireProcess(String user, boolean readsTables) {
         long startNanos = System.nanoTime();
         return Blocking.callWithPermit(
-                queues.getSemaphore(new QueueKey(user, readsTables)), () -> waitForProcess(user, readsTables, startNanos));
+                queues.getSemaphore(new QueueKey(user, readsTables)),
+                () -> waitForProcess(user, readsTables, startNanos));
     }
 
     private synchronized Lease waitForProcess(String user, boolean readsTables, long startNanos) {
