@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.common.Blocking;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassSize;
 import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.coordinator.pass.ReducedPass;
 import io.arimadb.coordinator.pass.SegmentedPass;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.SeriesPlan;
@@ -13,6 +16,7 @@ import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
@@ -136,7 +140,10 @@ final class DistributedSeries implements TableSeries {
     }
 
     private TaskResult runSummaryTask(PassTask task) {
-        PassRunner.PassResult result = SegmentedPass.runTask(shared.runner, task, shared.memory.getSharedCache());
+        BudgetedCache cache = shared.memory.getSharedCache();
+        PassRunner.PassResult result = task.task() instanceof SummaryTask summary && summary.format() != null
+                ? Blocking.awaitOrCancel(ReducedPass.startPass(shared.runner, task, cache))
+                : SegmentedPass.runTask(shared.runner, task, cache);
         reportListener.accept(result.report());
         return result.results().getFirst();
     }

@@ -4,6 +4,7 @@ import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.MergeNode;
+import io.arimadb.rpc.proto.ChunkView;
 import java.util.Arrays;
 import java.util.List;
 
@@ -54,6 +55,14 @@ public final class ChunkSequence {
     int findChunkIndex(long rowIndex) {
         int index = Arrays.binarySearch(firstRowIndexes, rowIndex);
         return index >= 0 ? index : -index - 2;
+    }
+
+    /** Returns the views of the chunks from {@code firstIndex} up to {@code endIndex}, after those that hold their history. */
+    List<ChunkView> listViews(int firstIndex, int endIndex, int historyLength) {
+        int historyIndex = findChunkIndex(Math.max(0, firstRowIndexes[firstIndex] - historyLength));
+        return references.subList(historyIndex, endIndex).stream()
+                .map(ChunkReference::view)
+                .toList();
     }
 
     /** Returns the node of the chunks from {@code firstIndex} up to {@code endIndex}, whose results are known. */

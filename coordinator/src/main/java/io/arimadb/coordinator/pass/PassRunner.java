@@ -91,6 +91,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 directExecutor());
     }
 
+    /** Returns a request for a summary task, whose long histories the worker reads from its peers. */
+    ListenableFuture<ProcessChunksRequest.Builder> createPeerRequest(PassTask task, List<Integer> indexes) {
+        return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> true);
+    }
+
     public double[] readValues(long firstRowIndex, int count) {
         return ChunkMessages.decodeDoubles(Blocking.awaitOrCancel(startRead(firstRowIndex, count)));
     }

@@ -79,12 +79,7 @@ public final class SegmentedPass {
     private static CacheEntry findEntry(
             BudgetedCache cache, ChunkTask task, ChunkSequence sequence, int firstIndex, int endIndex) {
         int historyLength = (int) Math.min(task.historyLength(), sequence.getFirstRowIndex(firstIndex));
-        List<ChunkView> views = new ArrayList<>();
-        for (int index = sequence.findChunkIndex(sequence.getFirstRowIndex(firstIndex) - historyLength);
-                index < endIndex;
-                index++) {
-            views.add(sequence.getReference(index).view());
-        }
+        List<ChunkView> views = sequence.listViews(firstIndex, endIndex, historyLength);
         CacheKey key = new CacheKey(task, historyLength, endIndex - firstIndex, views);
         long byteCount = task.estimateSize(1, 0).sumBytes() + VIEW_BYTES * views.size();
         return (CacheEntry) cache.getValue(key, byteCount, CacheEntry::new);

@@ -10,6 +10,7 @@ enum PlantedFault {
     STALE_REPLY_ACCEPTED("P2"),
     /** A relay adds up the results of a member that answered twice. */
     RELAY_COUNTS_TWICE("P2"),
+    EVICTED_SUM_COUNTS_AS_ZERO("P2"),
     BUILD_SKIPS_UNREACHABLE_BLOCKS("P5"),
     /** A search does not pin its snapshot, so garbage collection deletes the blocks that compaction has replaced. */
     SNAPSHOT_NOT_PINNED("P4"),

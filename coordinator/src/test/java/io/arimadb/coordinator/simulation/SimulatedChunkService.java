@@ -29,10 +29,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** One worker's chunks, as chunks.proto specifies them. All rows of a chunk have the same value. */
 final class SimulatedChunkService {
     static final int CHUNK_ROW_COUNT = 1 << 16;
+
+    final SimulatedPartialSums partialSums;
 
     private final SimulatedCluster cluster;
     private final SimulatedExchange exchange;
@@ -44,6 +47,7 @@ final class SimulatedChunkService {
     SimulatedChunkService(SimulatedCluster cluster, SimulatedExchange exchange) {
         this.exchange = exchange;
         this.cluster = cluster;
+        partialSums = new SimulatedPartialSums(cluster);
     }
 
     /** The simulation's task. Its first sum counts chunks, and its second rounds differently in each order. The last
@@ -57,6 +61,7 @@ final class SimulatedChunkService {
 
     void evictChunks() {
         chunksById.clear();
+        partialSums.evictSums();
     }
 
     BuildChunksResponse buildChunks(BuildChunksRequest request) {
@@ -76,7 +81,7 @@ final class SimulatedChunkService {
     /** A pass is sometimes answered by a duplicate of the previous pass's reply. */
     ProcessChunksResponse processChunks(ProcessChunksRequest request) {
         ProcessChunksResponse response = computeResponse(request);
-        if (!request.hasPassId()) {
+        if (request.getTasksCount() == 0) {
             return response;
         }
         ProcessChunksResponse duplicate = previousPassResponse;
@@ -150,6 +155,10 @@ final class SimulatedChunkService {
         ProcessChunksResponse.Builder response =
                 ProcessChunksResponse.newBuilder().setPassId(request.getPassId());
         MergeTree tree = new MergeTree();
+        Map<Integer, MergeNode> nodesByIndex = new HashMap<>();
+        Consumer<MergeNode> nodeSink = request.getPartialSumsCount() == 0
+                ? tree::addNode
+                : node -> nodesByIndex.put(node.firstChunkIndex(), node);
         StoredChunk previous = null;
         Map<Integer, double[]> outputsByIndex = new HashMap<>();
         for (ChunkItem item : request.getItemsList()) {
@@ -163,16 +172,17 @@ final class SimulatedChunkService {
             } else if (item.getPass().hasHistory()) {
                 double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
                 runTask(request, item, chunk.value, history[history.length - 1], outputsByIndex)
-                        .ifPresent(tree::addNode);
+                        .ifPresent(nodeSink);
             } else if (item.getIndex() == 0 || previous != null) {
                 runTask(request, item, chunk.value, previous == null ? 0 : previous.value, outputsByIndex)
-                        .ifPresent(tree::addNode);
+                        .ifPresent(nodeSink);
             }
             previous = chunk;
             if (!tree.getNodes().isEmpty() && cluster.drawDuplication()) {
                 break; // As when the reply has reached ChunkLimits.TARGET_MESSAGE_BYTES.
             }
         }
+        partialSums.storeSums(request, nodesByIndex, response);
         tree.getNodes().forEach(node -> response.addNodes(node.toMessage()));
         return response.build();
     }
@@ -184,7 +194,9 @@ final class SimulatedChunkService {
             double value,
             double previousValue,
             Map<Integer, double[]> outputsByIndex) {
-        RecurrenceTask task = (RecurrenceTask) TaskMessages.toTask(request.getTasks(0));
+        if (!(TaskMessages.toTask(request.getTasks(0)) instanceof RecurrenceTask task)) {
+            return Optional.of(createNode(item, SimulatedPartialSums.computeResult(value, previousValue)));
+        }
         double[] input = ChunkMessages.decodeArrays(item.getPass().getChunkInputsList(), 1)
                 .getFirst();
         double state = 0;
@@ -198,11 +210,15 @@ final class SimulatedChunkService {
         TaskResult result = computeResult(
                 task.recurrence().getParameters().coefficients().get(0), value, previousValue, input, state);
         outputsByIndex.put(item.getIndex(), result.chunkOutputs().getFirst());
-        return Optional.of(new MergeNode(
+        return Optional.of(createNode(item, result));
+    }
+
+    private static MergeNode createNode(ChunkItem item, TaskResult result) {
+        return new MergeNode(
                 item.getIndex(),
                 1,
                 MergeNode.computeDigest(item.getView(), item.getPass().getFirstRowIndex()),
                 CHUNK_ROW_COUNT,
-                List.of(result)));
+                List.of(result));
     }
 }

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.simulation;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -20,6 +21,7 @@ final class SimulatedLeader {
     private static final long BUSY_ROUND_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
     final long epoch;
+    final BudgetedCache summaries = new BudgetedCache(new MemoryBudget(1 << 24), "summaries", 1 << 20);
     final ChunkRegistry registry;
 
     final ChunkDispatcher dispatcher;

@@ -15,6 +15,7 @@ import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.coordinator.pass.ReducedPass;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Recurrence;
@@ -30,6 +31,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The planning and the passes of one snapshot, each of which is checked against the model of the table. */
 final class SimulatedSearch {
@@ -163,8 +165,29 @@ final class SimulatedSearch {
             if (passNumber < PASS_COUNT) {
                 startPass(leader, runner, passNumber + 1);
             } else {
-                finish(Status.COMPLETE);
+                startReducedPass(leader, runner);
             }
+        });
+    }
+
+    /** It takes the sums of unchanged chunks from the leader's earlier searches. */
+    private void startReducedPass(SimulatedLeader leader, PassRunner runner) {
+        PassTask task = new PassTask(SimulatedPartialSums.TASK, List.of());
+        runStep(leader, ReducedPass.startPass(runner, task, leader.summaries), result -> {
+            TaskResult expected = IntStream.range(0, expectedValues.length)
+                    .mapToObj(i ->
+                            SimulatedPartialSums.computeResult(expectedValues[i], i == 0 ? 0 : expectedValues[i - 1]))
+                    .reduce(TaskResult::merge)
+                    .orElseThrow();
+            double[] sums = result.results().getFirst().sums();
+            cluster.loop.check(
+                    sums[0] == expected.sums()[0],
+                    "P2",
+                    "a reduction counted %s of %d chunks",
+                    sums[0] / Double.MIN_VALUE,
+                    expectedValues.length);
+            cluster.loop.check(sums[1] == expected.sums()[1], "P5", "a reduction has other rows than the snapshot's");
+            finish(Status.COMPLETE);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.simulation;
 
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.NodeAddress;
@@ -14,6 +15,8 @@ import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ReduceSumsRequest;
+import io.arimadb.rpc.proto.ReduceSumsResponse;
 import io.arimadb.rpc.proto.RelayRequest;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.rpc.proto.SortRangesRequest;
@@ -132,6 +135,11 @@ final class SimulatedWorker {
             deferredActions.add(() -> respond(request, call, receivingBootId));
             return;
         }
+        if (request instanceof ReduceSumsRequest reduction) {
+            ListenableFuture<?> response = chunks.partialSums.startReduction(reduction);
+            response.addListener(() -> respond(response.resultNow(), call, receivingBootId), cluster.loop);
+            return;
+        }
         openCalls.remove(call);
         try {
             call.sendResponses(
@@ -146,6 +154,7 @@ final class SimulatedWorker {
     private Object handleRequest(Object message) {
         return switch (message) {
             case ProcessChunksRequest request -> chunks.processChunks(request);
+            case ReduceSumsResponse response -> response;
             case BuildChunksRequest request -> chunks.buildChunks(request);
             case CountKeysRequest request -> exchange.countKeys(request);
             case SortRangesRequest request -> exchange.sortRanges(request);

@@ -38,12 +38,17 @@ public record FixedPoint(int exponent) {
         return values;
     }
 
-    static double[] addElements(double[] left, double[] right) {
-        double[] sums = new double[left.length];
+    /** Adds the encoded {@code addends} to the encoded {@code sums}. */
+    public static void addInPlace(double[] sums, double[] addends) {
         for (int i = 0; i < sums.length; i++) {
             sums[i] = Double.longBitsToDouble(
-                    (Double.doubleToRawLongBits(left[i]) + Double.doubleToRawLongBits(right[i])) & MASK);
+                    (Double.doubleToRawLongBits(sums[i]) + Double.doubleToRawLongBits(addends[i])) & MASK);
         }
+    }
+
+    static double[] addElements(double[] left, double[] right) {
+        double[] sums = left.clone();
+        addInPlace(sums, right);
         return sums;
     }
 }

@@ -16,6 +16,7 @@ import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.PartialSumMessage;
 import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -25,6 +26,7 @@ import io.arimadb.storage.block.BlockEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,6 +85,8 @@ final class ChunkProcessor {
             for (int position = 0; position < request.getItemsCount(); position++) {
                 writeOutputs(position).ifPresent(collector::addResult);
             }
+        } else if (request.getPartialSumsCount() > 0) {
+            storePartialSums(collector, concurrency);
         } else {
             processChains(collector, concurrency, chain -> runChain(chain, collector));
         }
@@ -109,6 +113,38 @@ final class ChunkProcessor {
             }
             return chain;
         });
+    }
+
+    /** Computes the partial sums that are not stored yet. One with a missing chunk stays incomplete. */
+    private void storePartialSums(ResponseCollector collector, int concurrency) {
+        PartialSums partialSums = new PartialSums(statistics);
+        Map<Integer, PartialSums.Accumulator> accumulatorsByPosition = new LinkedHashMap<>();
+        int firstPosition = 0;
+        for (PartialSumMessage sum : request.getPartialSumsList()) {
+            if (partialSums.findSums(sum.getId()).isPresent()) {
+                collector.addStoredSum(sum.getId());
+            } else if (firstPosition + sum.getItemCount() <= request.getItemsCount()) {
+                PartialSums.Accumulator accumulator = partialSums.new Accumulator(sum, collector::addStoredSum);
+                for (int i = 0; i < sum.getItemCount(); i++) {
+                    accumulatorsByPosition.put(firstPosition + i, accumulator);
+                }
+            } else if (firstPosition == 0) {
+                // The items were cut to those that fit in memory together, and another request would fare no better.
+                collector.addFailedSum(sum.getId());
+            }
+            firstPosition += sum.getItemCount();
+        }
+        TaskGroup.mapConcurrently(
+                List.copyOf(accumulatorsByPosition.entrySet()),
+                concurrency,
+                entry -> executor.call(request.getQueueKey(), () -> {
+                    runTasks(
+                                    entry.getKey(),
+                                    new ChunkChain(),
+                                    (_, node) -> node.results().getFirst().sums())
+                            .ifPresent(entry.getValue()::addSums);
+                    return entry;
+                }));
     }
 
     /** Cuts the positions into lists in which each chunk takes a state from the one before. */
@@ -198,7 +234,7 @@ final class ChunkProcessor {
         List<TaskInput> inputs = new ArrayList<>();
         for (int i = 0; i < tasks.size(); i++) {
             int start = Math.max(0, history.length - tasks.get(i).historyLength());
-            double[] taskHistory = Arrays.copyOfRange(history, start, history.length);
+            double[] taskHistory = start == 0 ? history : Arrays.copyOfRange(history, start, history.length);
             inputs.add(new TaskInput(tasks.get(i), pass.getFirstRowIndex(), taskHistory, chunkInputs.get(i)));
         }
         return inputs;

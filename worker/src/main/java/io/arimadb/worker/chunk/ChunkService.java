@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -22,8 +23,11 @@ import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.ListChunksRequest;
+import io.arimadb.rpc.proto.PartialSumMessage;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.ReduceSumsRequest;
+import io.arimadb.rpc.proto.ReduceSumsResponse;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.BlockId;
@@ -38,6 +42,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     private final MemoryBudget budget;
     private final BudgetedCache statistics;
+    private final PartialSums partialSums;
     private final ChunkStore store;
     private final FairExecutor executor;
     private final ChunkClient peers;
@@ -56,6 +61,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             MemoryBudget budget) {
         this.budget = budget;
         this.statistics = new BudgetedCache(budget, "the summaries of chunks", budget.getMaxShareBytes() / 2);
+        this.partialSums = new PartialSums(statistics);
         this.store = store;
         this.executor = executor;
         this.peers = new ChunkClient(directory);
@@ -103,10 +109,14 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(
                     observer,
-                    () -> PeerHistories.addHistories(peers, request)
-                            .map(completed -> new ChunkProcessor(store, statistics, executor, blockWriter, completed)
-                                    .process(reservation, budget.getMaxShareBytes() / 2))
-                            .orElse(ProcessChunksResponse.getDefaultInstance()));
+                    () -> partialSums.findResponse(request).orElseGet(() -> computeResponse(request, reservation)));
+        }
+    }
+
+    @Override
+    public void reduceSums(ReduceSumsRequest request, StreamObserver<ReduceSumsResponse> observer) {
+        try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
+            RpcCalls.respondInterruptibly(observer, () -> partialSums.reduceSums(peers, request, reservation));
         }
     }
 
@@ -147,5 +157,14 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             store.dropChunks(request.getIdsList());
             return Acknowledgement.getDefaultInstance();
         });
+    }
+
+    private ProcessChunksResponse computeResponse(ProcessChunksRequest request, MemoryBudget.Reservation reservation) {
+        return PeerHistories.addHistories(peers, request)
+                .map(completed -> new ChunkProcessor(store, statistics, executor, blockWriter, completed)
+                        .process(reservation, budget.getMaxShareBytes() / 2))
+                .orElseGet(() -> ProcessChunksResponse.newBuilder()
+                        .addAllFailedSumIds(Lists.transform(request.getPartialSumsList(), PartialSumMessage::getId))
+                        .build());
     }
 }

@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import com.google.protobuf.ByteString;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.MergeNode;
@@ -25,6 +26,14 @@ final class ResponseCollector {
     synchronized void addResult(ChunkItemResult result) {
         response.addResults(result);
         outputByteCount += result.getSerializedSize();
+    }
+
+    synchronized void addStoredSum(ByteString id) {
+        response.addStoredSumIds(id);
+    }
+
+    synchronized void addFailedSum(ByteString id) {
+        response.addFailedSumIds(id);
     }
 
     synchronized void addNode(MergeNode node) {

@@ -1,0 +1,167 @@
+package io.arimadb.coordinator.pass;
+
+import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.coordinator.pass.PartialSumJob.PartialSum;
+import io.arimadb.coordinator.pass.PassRunner.PassResult;
+import io.arimadb.model.series.Reduction;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.summary.SummaryTask;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.chunk.SumReduction;
+import io.arimadb.rpc.proto.ReduceSumsRequest;
+import io.arimadb.rpc.proto.ReduceSumsResponse;
+import io.arimadb.rpc.scheduler.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs a {@link SummaryTask} with fixed-point sums, which are too long for every worker to send to the coordinator
+ * (journal/summary.md).
+ *
+ * <p>In a round, the workers store partial sums, under the usual hedging, and then add them up in a few groups. A failure
+ * only leaves chunks uncovered. What two rounds leave comes straight to the coordinator, in an ordinary pass.
+ */
+public final class ReducedPass {
+    private static final int ROUND_COUNT = 2;
+
+    /** More groups make a write cheaper, and each costs one more vector in the first pass and in the cache. */
+    private static final int MAX_GROUP_COUNT = 8;
+
+    private static final int MIN_GROUP_CHUNK_COUNT = 128;
+
+    private final PassRunner runner;
+    private final PassTask task;
+    private final Scheduler scheduler;
+    private final long startNanos;
+    private final int chunkCount;
+    private final SumGroups groups;
+    private int retryCount;
+
+    private ReducedPass(PassRunner runner, PassTask task, BudgetedCache cache) {
+        this.runner = runner;
+        this.task = task;
+        scheduler = runner.dispatcher().getScheduler();
+        startNanos = scheduler.getClock().getNanos();
+        chunkCount = runner.sequence().getChunks().size();
+        groups = new SumGroups(runner.sequence(), task.task(), ((SummaryTask) task.task()).lagCount(), cache);
+    }
+
+    /** {@code cache} keeps the groups' sums for later versions of the series. Canceling the future cancels the pass. */
+    public static ListenableFuture<PassResult> startPass(PassRunner runner, PassTask task, BudgetedCache cache) {
+        return new ReducedPass(runner, task, cache).startRound(0);
+    }
+
+    private ListenableFuture<PassResult> startRound(int roundIndex) {
+        if (roundIndex == ROUND_COUNT || groups.countUncoveredChunks() == 0) {
+            return startDirectPass();
+        }
+        PartialSumJob job = new PartialSumJob(
+                runner.sequence(),
+                groups.getChunkKeys(),
+                groups.getCoveredIndexes(),
+                indexes -> runner.createPeerRequest(task, indexes));
+        ListenableFuture<List<ReduceSumsResponse>> reductions = Futures.transformAsync(
+                runner.dispatcher().startJob(runner.context(), job),
+                jobRetryCount -> {
+                    retryCount += jobRetryCount;
+                    return Futures.allAsList(formGroups(job.getSums()).stream()
+                            .map(this::startReduction)
+                            .toList());
+                },
+                scheduler.getExecutor());
+        return Futures.transformAsync(
+                reductions,
+                responses -> {
+                    addGroups(job.getSums(), responses);
+                    retryCount += groups.countUncoveredChunks();
+                    return startRound(roundIndex + 1);
+                },
+                scheduler.getExecutor());
+    }
+
+    /** Returns each group's sums by worker. The last chunk is a group by itself, because most writes are appends. */
+    private List<List<List<PartialSum>>> formGroups(List<PartialSum> sums) {
+        Map<Boolean, List<PartialSum>> sumsByIsLast = sums.stream()
+                .sorted(Comparator.comparing(sum -> sum.indexes().getFirst()))
+                .collect(partitioningBy(sum -> sum.indexes().getFirst() == chunkCount - 1));
+        int groupChunkCount = Math.max(MIN_GROUP_CHUNK_COUNT, Math.ceilDiv(chunkCount, MAX_GROUP_COUNT));
+        int groupCount = Math.max(1, Math.round((float) groups.countUncoveredChunks() / groupChunkCount));
+        List<List<List<PartialSum>>> formed = new ArrayList<>();
+        for (List<PartialSum> selected : sumsByIsLast.values()) {
+            List<List<PartialSum>> sumsByWorker = List.copyOf(selected.stream()
+                    .collect(groupingBy(PartialSum::workerId, LinkedHashMap::new, toList()))
+                    .values());
+            formed.addAll(Lists.partition(sumsByWorker, Math.max(1, Math.ceilDiv(sumsByWorker.size(), groupCount))));
+        }
+        return formed;
+    }
+
+    private ListenableFuture<ReduceSumsResponse> startReduction(List<List<PartialSum>> sumsByWorker) {
+        ReduceSumsRequest.Builder request = ReduceSumsRequest.newBuilder()
+                .setQueueKey(runner.context().getQueueKey())
+                .setValueCount(groups.getTotal().length);
+        for (List<PartialSum> sums : sumsByWorker) {
+            request.addHoldersBuilder()
+                    .setWorkerId(sums.getFirst().workerId())
+                    .addAllSumIds(Lists.transform(sums, PartialSum::id));
+        }
+        return SumReduction.startReduction(runner.dispatcher().getClient(), request.build());
+    }
+
+    /** Ignores a response that includes other sums than {@code sums}, or one of them twice. */
+    private void addGroups(List<PartialSum> sums, List<ReduceSumsResponse> responses) {
+        Map<ByteString, PartialSum> sumsById = Maps.uniqueIndex(sums, PartialSum::id);
+        for (ReduceSumsResponse response : responses) {
+            if (response.getSumIdsCount() > 0 && sumsById.keySet().containsAll(response.getSumIdsList())) {
+                List<Integer> indexes = response.getSumIdsList().stream()
+                        .map(sumsById::get)
+                        .flatMap(sum -> sum.indexes().stream())
+                        .sorted()
+                        .toList();
+                groups.addGroup(indexes, ChunkMessages.decodeDoubles(response.getSums()));
+            }
+        }
+    }
+
+    /** Computes the uncovered chunks, if there are any. The first covered range carries the total of all of them. */
+    private ListenableFuture<PassResult> startDirectPass() {
+        MergeTree tree = new MergeTree();
+        BitSet covered = groups.getCoveredIndexes();
+        double[] zeros = new double[groups.getTotal().length];
+        for (int first = covered.nextSetBit(0); first >= 0; first = covered.nextSetBit(covered.nextClearBit(first))) {
+            int end = covered.nextClearBit(first);
+            TaskResult result = new TaskResult(
+                    tree.getNodes().isEmpty() ? groups.getTotal() : zeros,
+                    Collections.nCopies(end - first, new double[0]),
+                    Reduction.FIXED_POINT_SUM);
+            tree.addNode(runner.sequence().createNode(first, end, List.of(result)));
+        }
+        return Futures.transform(
+                runner.startPass(List.of(task), tree),
+                direct -> new PassResult(
+                        direct.results(),
+                        new PassReport(
+                                chunkCount,
+                                runner.sequence().getRowCount(),
+                                retryCount + direct.report().retryCount(),
+                                Duration.ofNanos(scheduler.getClock().getNanos() - startNanos))),
+                directExecutor());
+    }
+}
