@@ -50,19 +50,11 @@ public record BoundaryScan(List<double[]> startStates, double[] endState, Mismat
             transfer.correctEndState(task, change, rowCounts.applyAsInt(range), endState);
             for (int i = 0; i < blocks.size() && blocks.get(i).offset() * width < endState.length; i++) {
                 StateBlock block = blocks.get(i);
-                differences[i] = Math.max(differences[i], computeMaxNorm(change, block, width));
-                magnitudes[i] = Math.max(magnitudes[i], computeMaxNorm(endState, block, width));
+                differences[i] = Math.max(differences[i], block.computeMaxNorm(change, width));
+                magnitudes[i] = Math.max(magnitudes[i], block.computeMaxNorm(endState, width));
             }
             state = endState;
         }
         return new BoundaryScan(startStates, state, Mismatch.of(task, differences, magnitudes));
-    }
-
-    private static double computeMaxNorm(double[] state, StateBlock block, int width) {
-        double norm = 0;
-        for (int i = 0; i < block.length(); i++) {
-            norm = Math.max(norm, Math.abs(state[(block.offset() + i) * width]));
-        }
-        return norm;
     }
 }

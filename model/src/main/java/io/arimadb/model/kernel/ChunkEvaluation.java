@@ -52,7 +52,7 @@ public final class ChunkEvaluation {
                     new LaneStateCache(rows.getValues(), task, input),
                     graph,
                     laneSweep,
-                    rows.getLaneLength(),
+                    rows,
                     firstRow,
                     startState);
         } else {

@@ -3,6 +3,7 @@ package io.arimadb.model.kernel;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.DifferencedRows.Format;
 import io.arimadb.model.series.ChunkValues;
 import java.lang.foreign.MemorySegment;
@@ -27,6 +28,13 @@ final class ChunkRows {
         return Arrays.equals(history, firstIndex, history.length, suffix, 0, suffix.length)
                 ? this
                 : new ChunkRows(values, suffix);
+    }
+
+    /** Returns the last {@code rowCount} rows before the chunk. */
+    ImmutableDoubleArray copyHistory(int rowCount) {
+        double[] rows = new double[rowCount];
+        readRows(-rowCount, rowCount, rows);
+        return ImmutableDoubleArray.copyOf(rows);
     }
 
     ChunkValues getValues() {

@@ -27,7 +27,11 @@ final class DifferencedRows {
      *
      * @param lags the lag of each difference
      */
-    record Format(List<Integer> lags, Precision precision) {}
+    record Format(List<Integer> lags, Precision precision) {
+        int getTotalLag() {
+            return lags.stream().mapToInt(Integer::intValue).sum();
+        }
+    }
 
     private final Source source;
     private final int laneCount;
@@ -45,7 +49,7 @@ final class DifferencedRows {
         this.laneCount = laneCount;
         this.sourceStepCount = sourceStepCount;
         this.format = format;
-        totalDifferenceLag = format.lags().stream().mapToInt(Integer::intValue).sum();
+        totalDifferenceLag = format.getTotalLag();
     }
 
     int getLaneCount() {

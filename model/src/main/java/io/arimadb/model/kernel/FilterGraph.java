@@ -60,6 +60,15 @@ record FilterGraph(
         int getChainLength() {
             return parent == null ? 1 : parent.getChainLength() + 1;
         }
+
+        /** Returns the largest absolute value of this block in {@code state}, whose numbers take {@code width} doubles. */
+        double computeMaxNorm(double[] state, int width) {
+            double norm = 0;
+            for (int i = 0; i < length; i++) {
+                norm = Math.max(norm, Math.abs(state[(offset + i) * width]));
+            }
+            return norm;
+        }
     }
 
     static Variants getVariants(RecurrenceShape shape) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
 
@@ -20,6 +21,8 @@ final class LaneIteration {
 
     /** A shorter sweep costs about as much as the cache. */
     private static final int MIN_CACHED_STEP_COUNT = 1024;
+
+    private static final int MIN_INTERPOLATED_STEP_COUNT = 2 * LaneMoments.BLOCK_LENGTH;
 
     private final RecurrenceTask task;
     private final FilterGraph graph;
@@ -48,12 +51,12 @@ final class LaneIteration {
      * @param startState the true state at {@code firstRow}, which is zero unless that is 0
      */
     LaneIteration(
-            LaneStateCache cache, FilterGraph graph, Sweep sweep, int laneLength, int firstRow, double[] startState) {
+            LaneStateCache cache, FilterGraph graph, Sweep sweep, ChunkRows rows, int firstRow, double[] startState) {
         task = cache.task();
         this.cache = cache;
         this.graph = graph;
         this.sweep = sweep;
-        this.laneLength = laneLength;
+        laneLength = rows.getLaneLength();
         this.firstRow = firstRow;
         this.startState = startState;
         progress = new CorrectionProgress(task, laneLength);
@@ -69,6 +72,14 @@ final class LaneIteration {
         List<double[]> cachedStates = usesCache ? cache.removeStates() : null;
         if (cachedStates != null) {
             finishZeroSweep(cachedStates);
+            return;
+        }
+        Optional<ImpulseResponse> response =
+                task.seeding() != Seeding.NONE && firstRow == 0 && laneLength >= MIN_INTERPOLATED_STEP_COUNT
+                        ? task.recurrence().findImpulseResponse()
+                        : Optional.empty();
+        if (response.isPresent()) {
+            finishZeroSweep(interpolateZeroSweep(response.get(), rows));
             return;
         }
         isZeroSweep = true;
@@ -128,6 +139,14 @@ final class LaneIteration {
             Arrays.fill(residuals, 0, firstRow, 0);
         }
         sweep.writeResidualsUntil(laneLength, laneLength, residuals);
+    }
+
+    private List<double[]> interpolateZeroSweep(ImpulseResponse response, ChunkRows rows) {
+        sweep.startAt(laneLength - LaneMoments.BLOCK_LENGTH, ZERO_STATES);
+        advanceSweep(laneLength);
+        List<double[]> laneStates = getLaneStates();
+        response.addEarlierBlocks(task.recurrence(), rows, laneStates);
+        return laneStates;
     }
 
     private void finishZeroSweep(List<double[]> laneStates) {

@@ -13,6 +13,7 @@ import io.arimadb.model.kernel.RecurrenceDefinition.Summand;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,6 +37,8 @@ public final class Recurrence {
     private final Supplier<long[]> factorDecayLengths = Suppliers.memoize(this::computeFactorDecayLengths);
     private final Supplier<Double> transientGain = Suppliers.memoize(() ->
             streamTransfers().mapToDouble(FactorTransfer::computeTransientGain).reduce(1, Math::max));
+    private final Supplier<Optional<ImpulseResponse>> impulseResponse =
+            Suppliers.memoize(() -> ImpulseResponse.create(this));
 
     /**
      * The values that determine a recurrence, without its transfers, which can be large.
@@ -110,6 +113,14 @@ public final class Recurrence {
     /** Returns the largest {@link FactorTransfer#computeTransientGain} of the MA factors. */
     double getTransientGain() {
         return transientGain.get();
+    }
+
+    Optional<ImpulseResponse> findImpulseResponse() {
+        return impulseResponse.get();
+    }
+
+    Recurrence withPrecision(Precision value) {
+        return new Recurrence(shape.order(), coefficients, shape.derivativeOrder(), value);
     }
 
     public Parameters getParameters() {

@@ -1,0 +1,162 @@
+package io.arimadb.model.kernel;
+
+import static io.arimadb.model.kernel.LaneMoments.BLOCK_LENGTH;
+import static io.arimadb.model.kernel.LaneMoments.NODE_COUNT;
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.kernel.FilterGraph.StateBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The state that a unit input leaves many rows later. It is smooth if all slow MA roots are near 1, so a lane's {@link
+ * LaneMoments} replace all but the last block of its sweep from zero (journal/slow-roots.md). Thread-safe.
+ */
+final class ImpulseResponse {
+    /** A sweep of fewer blocks costs too little to justify the memory of the moments. */
+    private static final int MIN_DECAY_LENGTH = 8 * BLOCK_LENGTH;
+
+    /** Bounds the size of {@link #blockResponses}. */
+    private static final int MAX_STATE_LENGTH = 64;
+
+    private static final double MAX_INTERPOLATION_ERROR = 1e-14;
+
+    /** Rows between the nodes, at which an oscillating response would differ from its interpolant. */
+    private static final int[] PROBE_LAGS = {7, 331, 1024, 1789};
+
+    /** The recurrence in compensated arithmetic, so that no error accumulates from block to block. */
+    private final Recurrence recurrence;
+
+    private final FilterGraph graph;
+    private final int arLag;
+
+    /** The state after {@code arLag + 1} steps from zero, for a unit input at each of the steps from {@code -arLag} to 0. */
+    private final List<double[]> initialResponses;
+
+    /** The response at the end of a lane to each node of each block, in the order of {@link LaneMoments#values}. */
+    private final List<double[]> blockResponses = new ArrayList<>();
+
+    /** The last {@link LaneMoments#NODE_COUNT} of {@link #blockResponses}, before rounding. */
+    private List<double[]> lastResponses;
+
+    private ImpulseResponse(Recurrence recurrence) {
+        this.recurrence = recurrence;
+        graph = recurrence.getGraphs().exact();
+        arLag = recurrence.getShape().order().getArLag();
+        initialResponses =
+                IntStream.rangeClosed(-arLag, 0).mapToObj(this::runImpulse).toList();
+        lastResponses = IntStream.range(0, NODE_COUNT)
+                .mapToObj(node -> computeResponse(LaneMoments.getNodeLag(node)))
+                .toList();
+        lastResponses.forEach(response -> blockResponses.add(roundState(response)));
+    }
+
+    /** Returns the response of {@code recurrence}, or nothing if moments would not give its states, or save little. */
+    static Optional<ImpulseResponse> create(Recurrence recurrence) {
+        if (recurrence.getPrecision() != Precision.DOUBLE
+                || recurrence.getShape().hasMean()
+                || recurrence.getShape().order().isSeasonal()
+                || recurrence.getGraphs().exact().getStateLength() > MAX_STATE_LENGTH
+                || recurrence.computeDecayLength() < MIN_DECAY_LENGTH) {
+            return Optional.empty();
+        }
+        return Optional.of(new ImpulseResponse(recurrence.withPrecision(Precision.COMPENSATED)))
+                .filter(response -> Arrays.stream(PROBE_LAGS).allMatch(response::isInterpolatedAt));
+    }
+
+    /**
+     * Turns the states that the lanes reach from zero over their last block into those that they reach over all rows.
+     *
+     * @param laneRecurrence the recurrence that {@link #create} was given
+     */
+    void addEarlierBlocks(Recurrence laneRecurrence, ChunkRows rows, List<double[]> laneStates) {
+        int laneLength = rows.getLaneLength();
+        double[] moments =
+                LaneMoments.getMoments(rows, laneRecurrence.getRowFormat()).values();
+        double[][] responses = getBlockResponses(LaneMoments.countBlocks(laneLength));
+        double[] sums = new double[LANE_COUNT * laneStates.getFirst().length];
+        for (int node = responses.length - 1; node >= 0; node--) {
+            addOuterProduct(responses[node], moments, node * LANE_COUNT, sums);
+        }
+        // The AR filters read rows before the start of a sweep: those before the lane are in no block, and those before
+        // the last block are in both parts.
+        DifferencedRows lanes = rows.getLanes(laneRecurrence.getRowFormat());
+        addHistory(lanes, 0, laneLength, 1, sums);
+        addHistory(lanes, laneLength - BLOCK_LENGTH, BLOCK_LENGTH, -1, sums);
+        for (int i = 0; i < sums.length; i++) {
+            laneStates.get(i % LANE_COUNT)[i / LANE_COUNT] += sums[i];
+        }
+    }
+
+    /** Adds {@code sign} times the effect of the rows before {@code firstStep} on a sweep of {@code stepCount} steps. */
+    private void addHistory(DifferencedRows lanes, int firstStep, int stepCount, int sign, double[] sums) {
+        int tileIndex = lanes.loadTile(firstStep, 1, arLag);
+        for (int lag = 1; lag <= arLag; lag++) {
+            double[] response = roundState(propagateState(initialResponses.get(arLag - lag), stepCount - arLag - 1));
+            Arrays.setAll(response, i -> sign * response[i]);
+            addOuterProduct(response, lanes.getElements(), tileIndex - lag * LANE_COUNT, sums);
+        }
+    }
+
+    private static void addOuterProduct(double[] response, double[] laneValues, int laneIndex, double[] sums) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] += response[i / LANE_COUNT] * laneValues[laneIndex + i % LANE_COUNT];
+        }
+    }
+
+    private synchronized double[][] getBlockResponses(int blockCount) {
+        while (blockResponses.size() < blockCount * NODE_COUNT) {
+            lastResponses = lastResponses.stream()
+                    .map(response -> propagateState(response, BLOCK_LENGTH))
+                    .toList();
+            lastResponses.forEach(response -> blockResponses.add(roundState(response)));
+        }
+        return blockResponses.subList(0, blockCount * NODE_COUNT).toArray(double[][]::new);
+    }
+
+    private boolean isInterpolatedAt(int lag) {
+        double[] errors = roundState(computeResponse(lag));
+        double[] magnitudes = roundState(initialResponses.getLast());
+        for (int node = 0; node < NODE_COUNT; node++) {
+            double[] response = blockResponses.get(node);
+            for (int i = 0; i < errors.length; i++) {
+                errors[i] -= LaneMoments.getBasisValue(node, lag) * response[i];
+                magnitudes[i] = Math.max(Math.abs(magnitudes[i]), Math.abs(response[i]));
+            }
+        }
+        for (StateBlock block : graph.stateBlocks()) {
+            if (!(block.computeMaxNorm(errors, 1) <= MAX_INTERPOLATION_ERROR * block.computeMaxNorm(magnitudes, 1))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the state at the end of a lane, for a unit input {@code lag} rows before the last row of block 1. */
+    private double[] computeResponse(int lag) {
+        return propagateState(initialResponses.getLast(), BLOCK_LENGTH + lag - arLag);
+    }
+
+    private double[] runImpulse(int impulseStep) {
+        DifferencedRows.Source source = (firstStep, stepCount, target) ->
+                Arrays.setAll(target, i -> firstStep + i == impulseStep ? 1 : 0);
+        DifferencedRows.Format format = new DifferencedRows.Format(List.of(), Precision.COMPENSATED);
+        Sweep sweep =
+                new Sweep(recurrence, graph, KernelKind.SCALAR, new DifferencedRows(source, 1, arLag + 1, format));
+        sweep.startAt(0, List.of(new double[0]));
+        sweep.runUntil(arLag + 1, graph.stateKernels());
+        return sweep.getState(0);
+    }
+
+    private double[] propagateState(double[] state, int rowCount) {
+        return StateTransfer.BY_FACTOR.propagateChange(recurrence, graph, state, rowCount);
+    }
+
+    private static double[] roundState(double[] state) {
+        return DoubleDoubles.getHighParts(Precision.COMPENSATED.decodeNumbers(state));
+    }
+}
