@@ -21,6 +21,7 @@ public final class KernelWarmUp {
     private static final int ROW_COUNT = 40_003;
     private static final long FIRST_ROW_INDEX = 1L << 32;
     private static final int SEARCH_COUNT = 300;
+    private static final int MOMENT_RUN_COUNT = 200;
     private static final int ORDERS_PER_SEARCH = 6;
     private static final long CACHE_BYTES = 1 << 20;
 
@@ -58,6 +59,9 @@ public final class KernelWarmUp {
     private static void runTasks(ChunkValues chunk, double[] history) {
         List<Recurrence> recurrences = listCommonRecurrences();
         recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().steady()));
+        for (int run = 0; run < MOMENT_RUN_COUNT; run++) {
+            LaneMoments.getMoments(new ChunkRows(chunk, history), recurrences.getFirst().getRowFormat());
+        }
         try (BudgetedCache cache = new BudgetedCache(new MemoryBudget(4 * CACHE_BYTES), "the warm-up", CACHE_BYTES)) {
             SplittableRandom random = new SplittableRandom(0);
             for (int search = 0; search < SEARCH_COUNT; search++) {
