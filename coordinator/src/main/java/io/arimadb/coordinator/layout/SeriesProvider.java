@@ -100,7 +100,7 @@ public final class SeriesProvider implements SeriesSource {
                     sequence -> {
                         PassRunner runner = new PassRunner(dispatcher, context, sequence, epoch);
                         return new DistributedSeries.Shared(
-                                runner, new PassBatcher(runner, passDuration), memory, workers.size());
+                                runner, new PassBatcher(runner::startPass, passDuration), memory, workers.size());
                     },
                     () -> {
                         registry.releaseChunks(chunks);

@@ -1,31 +1,49 @@
 package io.arimadb.coordinator.pass;
 
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
-/** Lets the concurrent fits of a series share passes: one scan of the rows and one message per worker. Thread-safe. */
+/**
+ * Lets the concurrent fits of a series share passes: one scan of the rows and one message per worker. {@linkplain
+ * ChunkTask#isPreparation Preparations} have a pass of their own, which runs first, so that the tasks that follow them
+ * share the scan of those that needed none. Thread-safe.
+ */
 public final class PassBatcher {
     private static final int MAX_TASK_COUNT = 32;
     /** Keeps messages small when tasks carry the long states of seasonal models. */
     private static final long MAX_INPUT_VALUE_COUNT = 1 << 20;
 
-    private final PassRunner runner;
+    /** In the order in which batches start. */
+    private enum Kind {
+        PREPARATION,
+        SCAN
+    }
+
+    private final Function<List<PassTask>, ListenableFuture<PassResult>> passStarter;
     private final Duration collectionTimeout;
-    private @Nullable Batch openBatch;
+    private final Map<Kind, Batch> openBatches = new EnumMap<>(Kind.class);
+    private volatile CountDownLatch latestPreparationEnded = new CountDownLatch(0);
     private int participantCount;
 
-    /** A pass starts when every participant has a task in it, or after {@code collectionTimeout}. */
-    public PassBatcher(PassRunner runner, Duration collectionTimeout) {
-        this.runner = runner;
+    /**
+     * A pass starts when every participant has a task, or after {@code collectionTimeout}. If a scan times out
+     * during a preparation, its timeout restarts once, at the end of that preparation.
+     */
+    public PassBatcher(Function<List<PassTask>, ListenableFuture<PassResult>> passStarter, Duration collectionTimeout) {
+        this.passStarter = passStarter;
         this.collectionTimeout = collectionTimeout;
     }
 
@@ -35,31 +53,30 @@ public final class PassBatcher {
 
     public synchronized void removeParticipant() {
         participantCount--;
-        closeBatchIfFull();
+        closeBatchIfAllWait();
     }
 
     public TaskResult runTask(PassTask task, Consumer<PassReport> reportListener) {
         // Only evaluations share a scan. Other fits usually wait for a summary's result, so they would never join it.
         if (!task.task().isEvaluation()) {
-            PassResult result = Blocking.awaitOrCancel(runner.startPass(List.of(task)));
+            PassResult result = Blocking.awaitOrCancel(passStarter.apply(List.of(task)));
             reportListener.accept(result.report());
             return result.results().getFirst();
         }
         Batch batch;
         int taskIndex;
         synchronized (this) {
-            batch = openBatch;
-            if (batch == null) {
-                batch = new Batch();
-                openBatch = batch;
-                Thread.startVirtualThread(batch.result);
-            }
+            batch = openBatches.computeIfAbsent(
+                    task.task().isPreparation() ? Kind.PREPARATION : Kind.SCAN, this::startBatch);
             taskIndex = batch.tasks.size();
             batch.tasks.add(task);
             batch.waiterCount++;
             batch.inputValueCount +=
                     task.chunkInputs().stream().mapToLong(input -> input.length).sum();
-            closeBatchIfFull();
+            if (batch.tasks.size() >= MAX_TASK_COUNT || batch.inputValueCount >= MAX_INPUT_VALUE_COUNT) {
+                closeBatch(batch);
+            }
+            closeBatchIfAllWait();
         }
         try {
             PassResult result = Blocking.await(batch.result);
@@ -70,18 +87,29 @@ public final class PassBatcher {
         }
     }
 
-    private void closeBatchIfFull() {
-        Batch batch = openBatch;
-        if (batch != null
-                && (batch.tasks.size() >= Math.min(participantCount, MAX_TASK_COUNT)
-                        || batch.inputValueCount >= MAX_INPUT_VALUE_COUNT)) {
-            closeBatch(batch);
+    private Batch startBatch(Kind kind) {
+        Batch batch = new Batch(kind);
+        if (kind == Kind.PREPARATION) {
+            latestPreparationEnded = batch.ended;
+        }
+        Thread.startVirtualThread(() -> {
+            batch.result.run();
+            batch.ended.countDown();
+        });
+        return batch;
+    }
+
+    private void closeBatchIfAllWait() {
+        int taskCount = openBatches.values().stream()
+                .mapToInt(batch -> batch.tasks.size())
+                .sum();
+        if (taskCount >= participantCount) {
+            openBatches.values().stream().findFirst().ifPresent(this::closeBatch);
         }
     }
 
     private synchronized void closeBatch(Batch batch) {
-        if (batch.equals(openBatch)) {
-            openBatch = null;
+        if (openBatches.remove(batch.kind, batch)) {
             batch.closed.countDown();
         }
     }
@@ -94,17 +122,29 @@ public final class PassBatcher {
     }
 
     private final class Batch {
+        final Kind kind;
         final List<PassTask> tasks = new ArrayList<>();
         final CountDownLatch closed = new CountDownLatch(1);
+        final CountDownLatch ended = new CountDownLatch(1);
         final FutureTask<PassResult> result = new FutureTask<>(this::run);
         long inputValueCount;
         int waiterCount;
 
+        Batch(Kind kind) {
+            this.kind = kind;
+        }
+
         private PassResult run() throws InterruptedException {
-            if (!closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
-                closeBatch(this);
+            if (!awaitClose() && kind == Kind.SCAN && latestPreparationEnded.getCount() > 0) {
+                latestPreparationEnded.await();
+                awaitClose();
             }
-            return Blocking.awaitOrCancel(runner.startPass(tasks));
+            closeBatch(this);
+            return Blocking.awaitOrCancel(passStarter.apply(tasks));
+        }
+
+        private boolean awaitClose() throws InterruptedException {
+            return closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 }

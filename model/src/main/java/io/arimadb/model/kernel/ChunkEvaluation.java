@@ -49,12 +49,7 @@ public final class ChunkEvaluation {
         if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()) {
             Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format));
             lanes = new LaneIteration(
-                    new LaneStateCache(rows.getValues(), task, input),
-                    graph,
-                    laneSweep,
-                    rows,
-                    firstRow,
-                    startState);
+                    new LaneStateCache(rows.getValues(), task, input), graph, laneSweep, rows, firstRow, startState);
         } else {
             lanes = null;
         }

@@ -142,8 +142,8 @@ final class ImpulseResponse {
     }
 
     private double[] runImpulse(int impulseStep) {
-        DifferencedRows.Source source = (firstStep, stepCount, target) ->
-                Arrays.setAll(target, i -> firstStep + i == impulseStep ? 1 : 0);
+        DifferencedRows.Source source =
+                (firstStep, stepCount, target) -> Arrays.setAll(target, i -> firstStep + i == impulseStep ? 1 : 0);
         DifferencedRows.Format format = new DifferencedRows.Format(List.of(), Precision.COMPENSATED);
         Sweep sweep =
                 new Sweep(recurrence, graph, KernelKind.SCALAR, new DifferencedRows(source, 1, arLag + 1, format));

@@ -29,8 +29,8 @@ record LaneMoments(double[] values) {
 
     /** Chebyshev nodes, rounded to rows, as distances from the last row of a block. */
     private static final int[] NODE_LAGS = IntStream.range(0, NODE_COUNT)
-            .map(node -> (int)
-                    Math.round((BLOCK_LENGTH - 1) * (1 - StrictMath.cos(Math.PI * node / (NODE_COUNT - 1))) / 2))
+            .map(node ->
+                    (int) Math.round((BLOCK_LENGTH - 1) * (1 - StrictMath.cos(Math.PI * node / (NODE_COUNT - 1))) / 2))
             .toArray();
 
     /** The Lagrange basis, indexed by node, then by row of a block. */
@@ -49,8 +49,7 @@ record LaneMoments(double[] values) {
     static LaneMoments getMoments(ChunkRows rows, DifferencedRows.Format format) {
         int length = countBlocks(rows.getLaneLength()) * NODE_COUNT * LANE_COUNT;
         Key key = new Key(format, rows.copyHistory(format.getTotalLag()), length);
-        return rows.getValues()
-                .memoize(key, LaneMoments.class, () -> computeMoments(rows, format, new double[length]));
+        return rows.getValues().memoize(key, LaneMoments.class, () -> computeMoments(rows, format, new double[length]));
     }
 
     /** Returns the number of blocks with moments in a lane. */
@@ -78,7 +77,14 @@ record LaneMoments(double[] values) {
             for (int node = 0; node < NODE_COUNT; node += NODES_PER_LOOP) {
                 int momentIndex = ((lag / BLOCK_LENGTH - 1) * NODE_COUNT + node) * LANE_COUNT;
                 for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-                    addTile(lanes.getElements(), tileIndex + lane, node, firstRow, stepCount, moments, momentIndex + lane);
+                    addTile(
+                            lanes.getElements(),
+                            tileIndex + lane,
+                            node,
+                            firstRow,
+                            stepCount,
+                            moments,
+                            momentIndex + lane);
                 }
             }
             step += stepCount;

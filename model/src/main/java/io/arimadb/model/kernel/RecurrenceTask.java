@@ -94,6 +94,11 @@ public record RecurrenceTask(
     }
 
     @Override
+    public boolean isPreparation() {
+        return output == Output.END_STATE;
+    }
+
+    @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         return isEvaluation()
                 ? executeBatch(chunk, List.of(input)).getFirst()

@@ -20,6 +20,11 @@ public interface ChunkTask {
         return false;
     }
 
+    /** Returns whether this evaluation only prepares the start states of another, which usually takes few rows. */
+    default boolean isPreparation() {
+        return false;
+    }
+
     /** Returns the size of this task on {@code chunkCount} chunks of at most {@code rowCount} rows. */
     TaskSize estimateSize(int chunkCount, int rowCount);
 

@@ -25,7 +25,17 @@ class ImpulseResponseTest {
         return Stream.of(
                 createCase("(0,1,1)", DerivativeOrder.VALUE, 1e-12, -ROOT),
                 createCase("(1,2,1)", DerivativeOrder.GRADIENT, 1e-10, 0.7, -0.999),
-                createCase("(5,1,2)", DerivativeOrder.GRADIENT, 1e-9, 0.5, -0.2, 0.1, 0.1, -0.1, -ROOT - 0.98, ROOT * 0.98),
+                createCase(
+                        "(5,1,2)",
+                        DerivativeOrder.GRADIENT,
+                        1e-9,
+                        0.5,
+                        -0.2,
+                        0.1,
+                        0.1,
+                        -0.1,
+                        -ROOT - 0.98,
+                        ROOT * 0.98),
                 createCase("(2,0,2)", DerivativeOrder.HESSIAN, 1e-9, 0.5, 0.1, -ROOT + 0.5, -ROOT * 0.5),
                 createCase("(1,0,2)", DerivativeOrder.GRADIENT, 1e-6, 0.5, -2 * 0.999 * Math.cos(3e-4), 0.999 * 0.999));
     }
@@ -39,8 +49,10 @@ class ImpulseResponseTest {
         double[] differences = new double[stateLength];
         double[] magnitudes = new double[stateLength];
         for (int laneLength : new int[] {4096, 4097, 6143, 20_001}) {
-            ChunkValues chunk = ChunkValues.copyOf(random.doubles(8L * laneLength + 3, -1, 1).toArray());
-            double[] history = random.doubles(order.getConditioningRowCount(), -1, 1).toArray();
+            ChunkValues chunk = ChunkValues.copyOf(
+                    random.doubles(8L * laneLength + 3, -1, 1).toArray());
+            double[] history =
+                    random.doubles(order.getConditioningRowCount(), -1, 1).toArray();
             // The first index selects the exact form, and the second the steady form.
             for (long firstRowIndex : new long[] {history.length, 1L << 40}) {
                 double[] expected = computeEndState(chunk, recurrence, Seeding.NONE, firstRowIndex, history);
@@ -69,7 +81,8 @@ class ImpulseResponseTest {
 
     @Test
     void cachedMomentsGiveTheBitsOfAMiss() {
-        ChunkValues uncachedChunk = ChunkValues.copyOf(new Random(1).doubles(50_003).toArray());
+        ChunkValues uncachedChunk =
+                ChunkValues.copyOf(new Random(1).doubles(50_003).toArray());
         ChunkValues chunk =
                 uncachedChunk.withCache(new BudgetedCache(new MemoryBudget(1 << 24), "the test", 1 << 20), "chunk");
         for (String order : List.of("(1,1,1)", "(1,2,1)")) {
