@@ -81,6 +81,10 @@ With 85 forecast cursors open, 633 MiB were live and 648 reserved. An idle coord
 has 165 MiB, most of it presumably the 128 MiB pool of `BufferLease`, and reached 352 MiB after several sorts. That is under
 the limit of 512 MiB, but it is not reserved.
 
+`MANY_CHUNKS` shows an open hole. We stopped it unfinished after seven minutes on a loaded machine, with both processes running.
+The coordinator had 544 MiB live and 680 reserved. The worker had 814 MiB live and 282 reserved, which is over the limit. It stored
+565,746 blocks, as clustering writes one for each chunk, and a block's entry in `BlockStore` is not reserved.
+
 ### One user's threads
 
 We had guessed that the other user's search queued behind scans on the worker. A flight recording of 200 forecasts, 150 wide
@@ -102,7 +106,11 @@ with a load of 6 to 80, so the load explains more of the differences than the ch
 | `WIDE_INSERTS` | 1.0 s, 5.0 s | 19 s (load 80), 2.8 s | 1.1 s |
 | `CURSORS` | 0.7 s, 2.4 s | 4.4 s (load 80), 2.3 s | 1.8 s |
 
-These three still miss 1 s. The other scenarios that were run met it: `FORECAST_CURSORS` 0.69 s, `INSERTS` 0.56, `IDLE_CURSORS` 0.43,
+These three still miss 1 s. In a last recording of `CURSORS` (2.0 s), the waits outside the heavy user's own queues were for the
+Raft log, whose last entry every catalog read asks for: 637 waits of over 0.2 s, and one of 1.05 s for an append. Sharing one read
+index among concurrent reads is untried.
+
+The other scenarios that were run met it: `FORECAST_CURSORS` 0.69 s, `INSERTS` 0.56, `IDLE_CURSORS` 0.43,
 `BACKTESTS` 0.35, `WORKER_LOAD` 0.32, `TRANSACTIONS` 0.30, `GAP_FORECASTS` 0.30, `GAP_DIAGNOSTICS` 0.23, `MANY_TABLES` 0.23,
 `OPEN_LOADS` 0.21, `DISCONNECTIONS` 0.09 and `CLEANED_DIRECTORY` 0.06.
 
