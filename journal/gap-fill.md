@@ -60,6 +60,23 @@ A worker draws the windows inside its chunk. The coordinator reads 4,608 reading
 windows there, and puts their values into the view. Views name every cache entry, so a neighbor's write needs no invalidation.
 Sending the neighbor's readings instead would have put 70 KB into every request.
 
+## Sections
+
+That distribution does not scale. At 3e9 rows the coordinator would read 9,216 keys and values at each of 5,030 boundaries, 16 at a
+time, and again after every round of scattered corrections: about 750 MB, by computation.
+
+| Option | Outcome |
+|---|---|
+| Read only where an edge window has a gap | Not built. It saves half with 0.5% of days missing, and nothing with isolated gaps |
+| Workers read their neighbors' rows | Not built. A view would no longer be a function of one chunk |
+| Windows end at chunk boundaries | The draws would depend on `--chunk-rows`, and be poor in small chunks |
+| Windows end at aligned boundaries of keys, which default chunks never cross | Chosen. The coordinator reads nothing, and the bits still do not depend on the layout |
+
+One window in 32 or more loses a margin. Three processes of 300,000 rows with 1% missing stay within the same bounds as before.
+
+Scans also skip runs of regular keys now. Processor time for one chunk with 0.5% of its days missing, best of 30 on a loaded machine,
+in ns a row: the grid scan fell from 8.2 to 1.2, the selection from 2.8 to 0.5, and the straight lines from 6.4 to 2.8.
+
 ## What misses the goals
 
 - Cost. 16 million rows, 12 orders, two workers, on a machine with a load average near 50; medians of four: a cold search took

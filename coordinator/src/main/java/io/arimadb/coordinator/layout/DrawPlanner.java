@@ -84,8 +84,8 @@ final class DrawPlanner {
         int radius = sampler.getEdgeReadingCount();
         List<BreakShift> shifts = BreakShift.accumulateShifts(
                 mapConcurrently(findBreakEnds(), fill.getBreakLength(), this::measureBreak), grid, fill);
-        List<Readings> edges =
-                mapConcurrently(groupBoundaries(radius), 2 * radius, group -> drawEdges(sampler, group, shifts));
+        List<Readings> edges = mapConcurrently(
+                groupBoundaries(sampler, radius), 2 * radius, group -> drawEdges(sampler, group, shifts));
         List<ImmutableDoubleArray.Builder> edgeValues =
                 parts.stream().map(_ -> ImmutableDoubleArray.builder()).toList();
         long lastKey = Long.MIN_VALUE;
@@ -106,7 +106,8 @@ final class DrawPlanner {
         return IntStream.range(0, parts.size())
                 .mapToObj(i -> GridMessages.toMessage(
                         selectShifts(shifts, i, i + 1),
-                        edgeValues.get(i).build().toArray()))
+                        edgeValues.get(i).build().toArray(),
+                        endsSection(sampler, i)))
                 .toList();
     }
 
@@ -148,10 +149,20 @@ final class DrawPlanner {
                         () -> BreakShift.measureBreak(readRange(range), relativeIndex, grid, fill));
     }
 
-    /** The boundaries of small chunks share one read. */
-    private List<List<Long>> groupBoundaries(int maxSpan) {
+    private boolean endsSection(GapSampler sampler, int part) {
+        return part == parts.size() - 1
+                || !sampler.areInOneSection(
+                        scans.get(part).last().key(), scans.get(part + 1).firstKey());
+    }
+
+    /** Returns the boundaries that lie within a section. Those of small chunks share one read. */
+    private List<List<Long>> groupBoundaries(GapSampler sampler, int maxSpan) {
         List<List<Long>> groups = new ArrayList<>();
-        for (long boundary : boundaries) {
+        for (int part = 0; part < parts.size(); part++) {
+            if (endsSection(sampler, part)) {
+                continue;
+            }
+            long boundary = boundaries[part + 1];
             if (groups.isEmpty() || boundary - groups.getLast().getFirst() > 2L * maxSpan) {
                 groups.add(new ArrayList<>());
             }
@@ -183,7 +194,9 @@ final class DrawPlanner {
     private List<BreakShift> selectShifts(List<BreakShift> shifts, int firstPart, int endPart) {
         return BreakShift.selectShifts(
                 shifts,
-                scans.get(firstPart).firstKey(),
+                firstPart == 0
+                        ? scans.getFirst().firstKey()
+                        : scans.get(firstPart - 1).last().key(),
                 scans.get(endPart - 1).last().key());
     }
 

@@ -1,6 +1,6 @@
 package io.arimadb.model.readings;
 
-import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,17 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seasons a shortened gap keeps the phase of the longest
  * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap is shortened
+ * @param hasSections for {@link Kind#DRAW}, whether the series is long enough for {@link GapSampler} to cut it into sections
  */
-public record GapFill(Kind kind, Seasons seasons, int maxGapLength) {
-    public static final GapFill NONE = new GapFill(Kind.NONE, Seasons.NONE, 0);
-    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, Seasons.NONE, 0);
-    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, Seasons.NONE, 0);
+public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasSections) {
+    public static final GapFill NONE = new GapFill(Kind.NONE, Seasons.NONE, 0, false);
+    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, Seasons.NONE, 0, false);
+    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, Seasons.NONE, 0, false);
 
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
 
     private static final int MIN_DRAWN_LENGTH_LIMIT = 32;
     private static final int MAX_DRAWN_LENGTH_LIMIT = 1024;
+    private static final int MIN_SECTIONED_READING_COUNT = 1 << 18;
 
     /** Longer than the differencing, AR and autocorrelation lags together, even without one period. */
     private static final int MAX_MARKED_LENGTH = 1 << 14;
@@ -45,7 +47,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength) {
     }
 
     public static GapFill createMarking(int period) {
-        return new GapFill(Kind.MARK, new Seasons(List.of(period), false), 0);
+        return new GapFill(Kind.MARK, new Seasons(List.of(period), false), 0, false);
     }
 
     /** A single gap fills at most a quarter of a short series. The limit changes only when {@code readingCount} doubles. */
@@ -57,7 +59,8 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength) {
                 seasons,
                 seasons.periods().isEmpty()
                         ? limit
-                        : Math.max(limit, 8 * seasons.periods().getLast()));
+                        : Math.max(limit, 8 * seasons.periods().getLast()),
+                readingCount >= MIN_SECTIONED_READING_COUNT);
     }
 
     /** Returns the least number of rows for a break. */
@@ -96,32 +99,40 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength) {
      * @param previous the reading before these; the gap that follows it is filled too
      */
     public Readings fillGaps(Readings readings, TimeGrid grid, @Nullable Reading previous) {
-        int[] lengths = new int[readings.count()];
+        List<Run> runs = new ArrayList<>();
         long rowCount = readings.count();
-        long previousIndex = previous == null ? Long.MAX_VALUE : grid.getIndex(previous.key());
-        for (int i = 0; i < lengths.length; i++) {
-            long index = grid.getIndex(readings.keys()[i]);
-            if (index > previousIndex && index - 1 > previousIndex) {
-                lengths[i] = Math.toIntExact(getLength(LongMath.saturatedSubtract(index, previousIndex) - 1));
+        for (int start = 0; start < readings.count(); start = runs.getLast().end) {
+            Reading before =
+                    start == 0 ? previous : new Reading(readings.keys()[start - 1], readings.values()[start - 1]);
+            long missingCount = before == null ? 0 : grid.countMissing(before.key(), readings.keys()[start]);
+            int end = grid.skipRegularKeys(readings.keys(), start + 1, readings.count());
+            while (end < readings.count() && grid.countMissing(readings.keys()[end - 1], readings.keys()[end]) == 0) {
+                end = grid.skipRegularKeys(readings.keys(), end + 1, readings.count());
             }
-            previousIndex = index;
-            rowCount += lengths[i];
+            runs.add(new Run(
+                    start,
+                    end,
+                    Math.toIntExact(getLength(missingCount)),
+                    before == null ? Double.NaN : before.value()));
+            rowCount += runs.getLast().filledCount;
         }
         long[] keys = new long[Math.toIntExact(rowCount)];
         double[] values = new double[keys.length];
-        double previousValue = previous == null ? Double.NaN : previous.value();
-        for (int i = 0, row = 0; i < lengths.length; i++) {
-            double value = readings.values()[i];
-            for (int step = 1; step <= lengths[i]; step++) {
-                keys[row] = readings.keys()[i];
-                values[row++] = kind == Kind.MARK
-                        ? Double.NaN
-                        : previousValue + (value - previousValue) * step / (lengths[i] + 1);
+        int row = 0;
+        for (Run run : runs) {
+            double rise = readings.values()[run.start] - run.previousValue;
+            for (int step = 1; step <= run.filledCount; step++) {
+                keys[row] = readings.keys()[run.start];
+                values[row++] =
+                        kind == Kind.MARK ? Double.NaN : run.previousValue + rise * step / (run.filledCount + 1);
             }
-            keys[row] = readings.keys()[i];
-            values[row++] = value;
-            previousValue = value;
+            System.arraycopy(readings.keys(), run.start, keys, row, run.end - run.start);
+            System.arraycopy(readings.values(), run.start, values, row, run.end - run.start);
+            row += run.end - run.start;
         }
         return new Readings(keys, values, keys.length);
     }
+
+    /** The consecutive readings from {@code start} up to {@code end}, and the gap before them. */
+    private record Run(int start, int end, int filledCount, double previousValue) {}
 }

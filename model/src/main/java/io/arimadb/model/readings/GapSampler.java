@@ -3,9 +3,14 @@ package io.arimadb.model.readings;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -14,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills gaps with a {@link ConditionalDraw}, window by window. A window is an aligned interval of the grid, and has the gaps
  * that its readings end. Its draws depend only on its readings and a margin of readings on each side, so a chunk can draw its
- * inner windows alone. The others are its <em>edge windows</em>, which {@link #drawEdgeWindows} draws. Immutable.
+ * inner windows alone. The others are its <em>edge windows</em>, which {@link #drawEdgeWindows} draws.
+ *
+ * <p>A long series is also cut into <em>sections</em>, aligned power-of-two intervals of keys, at which windows and margins end. A
+ * chunk of the default size consists of whole sections, so it has no edge windows. Immutable.
  */
 public final class GapSampler {
     private static final int SHORT_LAG_COUNT = 15;
@@ -33,15 +41,19 @@ public final class GapSampler {
     /** Bounds the work where long gaps separate a margin's readings. A margin always has its nearest reading. */
     private static final int MAX_ROWS_PER_MARGIN_READING = 8;
 
+    /** A section has 2^17 to 2^18 grid times, and a chunk of the default size at least 2^19. */
+    private static final int MIN_SECTION_LENGTH_LOG2 = 17;
+
     private final TimeGrid grid;
     private final GapFill fill;
     private final int[] lags;
     private final int[] denseLags;
     private final int marginReadingCount;
     private final int windowLength;
+    private final int sectionWidthLog2;
 
-    /** The readings from {@code start} up to {@code end}. */
-    private record Window(int start, int end) {}
+    /** The readings from {@code start} up to {@code end}, and those of their section. */
+    private record Window(int start, int end, int sectionStart, int sectionEnd) {}
 
     /** Readings, and the same with a straight line across each gap, where {@code readingRows} gives each reading's row. */
     private record Lines(Readings rows, int[] readingRows) {
@@ -65,6 +77,14 @@ public final class GapSampler {
         denseLags = listLags(fill.seasons().periods(), DENSE_SHORT_LAG_COUNT);
         marginReadingCount = Math.max(MIN_MARGIN_READING_COUNT, IntMath.ceilingPowerOfTwo(lags[lags.length - 1]));
         windowLength = MARGINS_PER_WINDOW * marginReadingCount;
+        sectionWidthLog2 = Math.min(
+                Long.SIZE - 1,
+                MIN_SECTION_LENGTH_LOG2 + LongMath.log2(Math.max(1, grid.getNominalStep()), RoundingMode.CEILING));
+    }
+
+    /** Returns whether the draws around the readings at these keys can depend on each other. */
+    public boolean areInOneSection(long key, long nextKey) {
+        return getSectionIndex(key) == getSectionIndex(nextKey);
     }
 
     /** Returns how many readings on each side of a chunk boundary determine the draws of its edge windows. */
@@ -90,15 +110,33 @@ public final class GapSampler {
      *
      * @param previous the reading before the chunk
      * @param edgeValues the values of the filled rows of the chunk's edge windows, in order
+     * @param shifts those that apply to the readings and to {@code previous}
+     * @param endsSection whether no reading of the last one's section follows the chunk
      */
     public Readings fillChunk(
-            Readings readings, @Nullable Reading previous, List<BreakShift> shifts, double[] edgeValues) {
+            Readings readings,
+            @Nullable Reading previous,
+            List<BreakShift> shifts,
+            double[] edgeValues,
+            boolean endsSection) {
+        boolean startsSection = previous == null || !areInOneSection(previous.key(), readings.keys()[0]);
+        if (startsSection && previous != null && grid.countMissing(previous.key(), readings.keys()[0]) > 0) {
+            Readings extended = new Readings(
+                    Longs.concat(new long[] {previous.key()}, readings.keys()),
+                    Doubles.concat(new double[] {previous.value()}, readings.values()),
+                    readings.count() + 1);
+            Readings rows = fillChunk(extended, null, shifts, edgeValues, endsSection);
+            return new Readings(
+                    Arrays.copyOfRange(rows.keys(), 1, rows.count()),
+                    Arrays.copyOfRange(rows.values(), 1, rows.count()),
+                    rows.count() - 1);
+        }
         Lines lines = createLines(BreakShift.applyAll(shifts, readings, grid), previous);
         long[] keys = lines.rows.keys();
         double[] values = lines.rows.values().clone();
         int usedCount = 0;
         for (Window window : listWindows(readings)) {
-            if (isEdge(window, 0) || isEdge(window, readings.count())) {
+            if ((!startsSection && isEdge(window, 0)) || (!endsSection && isEdge(window, readings.count()))) {
                 for (int row = lines.getFirstRow(window); row < lines.getEndRow(window) - 1; row++) {
                     if (keys[row] == keys[row + 1]) {
                         values[row] = edgeValues[usedCount++];
@@ -117,7 +155,7 @@ public final class GapSampler {
      * Returns only the filled rows of the edge windows at some chunk boundaries.
      *
      * @param readings reaching {@link #getEdgeReadingCount} readings past each boundary, or to the end of the series
-     * @param boundaries the indexes in {@code readings} at which a chunk starts or the series ends
+     * @param boundaries the indexes in {@code readings} at which a chunk starts within a section
      */
     public Readings drawEdgeWindows(Readings readings, List<Integer> boundaries, List<BreakShift> shifts) {
         Lines lines = createLines(BreakShift.applyAll(shifts, readings, grid), null);
@@ -139,7 +177,10 @@ public final class GapSampler {
     }
 
     private boolean isEdge(Window window, int boundary) {
-        return window.start - marginReadingCount < boundary && boundary < window.end + marginReadingCount;
+        return window.sectionStart <= boundary
+                && boundary <= window.sectionEnd
+                && window.start - marginReadingCount < boundary
+                && boundary < window.end + marginReadingCount;
     }
 
     private Lines createLines(Readings readings, @Nullable Reading previous) {
@@ -155,21 +196,38 @@ public final class GapSampler {
 
     private List<Window> listWindows(Readings readings) {
         List<Window> windows = new ArrayList<>();
-        for (int start = 0; start < readings.count(); start = windows.getLast().end) {
-            long windowIndex = getWindowIndex(readings.keys()[start]);
-            int low = start + 1;
-            int high = start + Math.min(windowLength, readings.count() - start);
-            while (low < high) {
-                int middle = (low + high) >>> 1;
-                if (getWindowIndex(readings.keys()[middle]) == windowIndex) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
+        for (int sectionStart = 0, sectionEnd; sectionStart < readings.count(); sectionStart = sectionEnd) {
+            sectionEnd = findRunEnd(readings.keys(), sectionStart, readings.count(), this::getSectionIndex);
+            for (int start = sectionStart; start < sectionEnd; start = windows.getLast().end) {
+                int end = findRunEnd(
+                        readings.keys(),
+                        start,
+                        start + Math.min(windowLength, sectionEnd - start),
+                        this::getWindowIndex);
+                windows.add(new Window(start, end, sectionStart, sectionEnd));
             }
-            windows.add(new Window(start, low));
         }
         return windows;
+    }
+
+    /** Returns the first index below {@code end} whose key is in a later interval than that at {@code start}, or {@code end}. */
+    private static int findRunEnd(long[] keys, int start, int end, LongUnaryOperator toIntervalIndex) {
+        long intervalIndex = toIntervalIndex.applyAsLong(keys[start]);
+        int low = start + 1;
+        int high = end;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (toIntervalIndex.applyAsLong(keys[middle]) == intervalIndex) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private long getSectionIndex(long key) {
+        return fill.hasSections() ? key >> sectionWidthLog2 : 0;
     }
 
     private long getWindowIndex(long key) {
@@ -182,11 +240,14 @@ public final class GapSampler {
         int maxMarginRowCount = MAX_ROWS_PER_MARGIN_READING * marginReadingCount;
         int firstRow = lines.getFirstRow(window);
         int endRow = lines.getEndRow(window);
-        int first = Math.max(0, window.start - marginReadingCount);
+        // A gap at the start of a section still needs the reading before it.
+        int first = firstRow < readingRows[window.sectionStart]
+                ? window.start - 1
+                : Math.max(window.sectionStart, window.start - marginReadingCount);
         while (firstRow - readingRows[first] > maxMarginRowCount) {
             first++;
         }
-        int last = Math.min(readingRows.length - window.end, marginReadingCount) + window.end - 1;
+        int last = Math.min(window.sectionEnd - window.end, marginReadingCount) + window.end - 1;
         while (readingRows[last] - endRow > maxMarginRowCount) {
             last--;
         }

@@ -27,7 +27,7 @@ public record GridSelection(
     public Readings selectReadings(Readings rows) {
         int count = 0;
         while (count < rows.count() && isKept(rows, count, grid.getIndex(rows.keys()[count]))) {
-            count++;
+            count = skipRegularRows(rows, count);
         }
         if (count == rows.count()) {
             return rows;
@@ -69,8 +69,10 @@ public record GridSelection(
                 missingCount = LongMath.saturatedAdd(missingCount, gapLength);
                 filledCount = LongMath.saturatedAdd(filledCount, fill.getLength(gapLength));
             }
-            lastRow = i;
-            lastIndex = index;
+            lastRow = skipRegularRows(rows, i) - 1;
+            lastIndex = index + lastRow - i;
+            readingCount += lastRow - i;
+            i = lastRow;
         }
         Reading last = new Reading(rows.keys()[lastRow], rows.values()[lastRow]);
         return new GridStatistics(
@@ -82,6 +84,14 @@ public record GridSelection(
                 filledCount,
                 offGridRows,
                 findRuns(rows));
+    }
+
+    /** Returns the next row after {@code row} that needs a look: those that follow a row on the grid at its interval do not. */
+    private int skipRegularRows(Readings rows, int row) {
+        long key = rows.keys()[row];
+        return grid.getDeviation(key, grid.getIndex(key)) == 0
+                ? grid.skipRegularKeys(rows.keys(), row + 1, rows.count())
+                : row + 1;
     }
 
     private SpacingRuns findRuns(Readings rows) {

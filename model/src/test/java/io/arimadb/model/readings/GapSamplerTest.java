@@ -120,6 +120,12 @@ class GapSamplerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"ARIMA", "DRIFT", "SEASONAL"})
+    void seriesWithSectionsAreUnbiased(Process process) {
+        assertUnbiased(process, 300_000, 4, seed -> Pattern.ONE_PERCENT.createMask(300_000, seed));
+    }
+
+    @ParameterizedTest
     @CsvSource({"WHITE_NOISE, 60", "ARIMA, 100", "DRIFT, 100", "SEASONAL, 240"})
     void shortSeriesAreUnbiased(Process process, int rowCount) {
         assertUnbiased(process, rowCount, 400, seed -> Pattern.TEN_PERCENT.createMask(rowCount, seed));

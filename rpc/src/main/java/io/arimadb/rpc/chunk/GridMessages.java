@@ -49,7 +49,8 @@ public final class GridMessages {
                         .setKind(fill.kind().name())
                         .addAllPeriods(fill.seasons().periods())
                         .setIsDifferenced(fill.seasons().isDifferenced())
-                        .setMaxGapLength(fill.maxGapLength()));
+                        .setMaxGapLength(fill.maxGapLength())
+                        .setHasSections(fill.hasSections()));
         Optional.ofNullable(selection.previousKey()).ifPresent(placement::setPreviousKey);
         Optional.ofNullable(selection.nextKey()).ifPresent(placement::setNextKey);
         return placement.build();
@@ -79,8 +80,10 @@ public final class GridMessages {
                 .build();
     }
 
-    public static DrawInputs toMessage(List<BreakShift> shifts, double[] edgeValues) {
-        DrawInputs.Builder inputs = DrawInputs.newBuilder().setEdgeValues(ChunkMessages.encodeDoubles(edgeValues));
+    public static DrawInputs toMessage(List<BreakShift> shifts, double[] edgeValues, boolean endsSection) {
+        DrawInputs.Builder inputs = DrawInputs.newBuilder()
+                .setEndsSection(endsSection)
+                .setEdgeValues(ChunkMessages.encodeDoubles(edgeValues));
         shifts.forEach(shift -> inputs.addShifts(BreakShiftMessage.newBuilder()
                 .setLastKey(shift.lastKey())
                 .addAllLevels(shift.levels())
@@ -123,7 +126,8 @@ public final class GridMessages {
         return new GapFill(
                 GapFill.Kind.valueOf(fill.getKind()),
                 new Seasons(fill.getPeriodsList(), fill.getIsDifferenced()),
-                fill.getMaxGapLength());
+                fill.getMaxGapLength(),
+                fill.getHasSections());
     }
 
     public static GridStatistics toStatistics(GridStatisticsMessage message) {

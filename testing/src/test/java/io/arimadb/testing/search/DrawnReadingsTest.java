@@ -12,11 +12,14 @@ import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.readings.Seasons;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.testing.ProcessCluster;
 import java.lang.foreign.MemorySegment;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,12 +49,32 @@ class DrawnReadingsTest {
         }
     }
 
+    /** The sections have 2^17 keys. Gaps span, start at and end at their boundaries, and a break spans another. */
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 1 << 17})
+    void fitsMatchTheSequentialFitAcrossSections(int chunkRows) throws Exception {
+        int sectionWidth = 1 << 17;
+        KeyRangeSet gaps = KeyRangeSet.of(
+                new KeyRange(sectionWidth - 20, sectionWidth + 30),
+                new KeyRange(2 * sectionWidth, 2 * sectionWidth + 3),
+                new KeyRange(3 * sectionWidth - 2, 3 * sectionWidth - 1),
+                new KeyRange(4 * sectionWidth - 900, 4 * sectionWidth + 900));
+        Random random = new Random(6);
+        Readings readings = selectReadings(550_000, row -> random.nextInt(200) > 0 && !gaps.contains(row));
+        try (var cluster = ProcessCluster.start(1, 2, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            assertSequentialFits(session, readings, chunkRows);
+        }
+    }
+
     private static void assertSequentialFits(SearchSession session, Readings readings, int chunkRows)
             throws SQLException {
         for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,1,0)[12]", "include_mean => true")) {
             Order order = Order.parse(fit.model());
             Readings.Series series = readings.toSeries(
-                    new RowOptions(0, ROW_COUNT, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)), Long::toString);
+                    new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
+                    Long::toString);
             FittedModel expected = series.plan()
                     .adjustRowCount(Estimator.fitSequential(
                             MemorySegment.ofArray(series.values()),
@@ -67,12 +90,18 @@ class DrawnReadingsTest {
 
     /** Returns a drifting series with isolated gaps, a run across a chunk boundary, and breaks in and between chunks. */
     private static Readings generateReadings() {
-        double[] values = SearchSession.generateReadings(ROW_COUNT).values();
         Random random = new Random(5);
-        int[] rows = IntStream.range(0, ROW_COUNT)
-                .filter(row -> random.nextInt(30) > 0 || row % 16 == 0 || row < 9000)
-                .filter(row -> row / 500 != 65 && row / 3000 != 13 && (row < 60_000 || row >= 70_000))
-                .toArray();
+        return selectReadings(
+                ROW_COUNT,
+                row -> (random.nextInt(30) > 0 || row % 16 == 0 || row < 9000)
+                        && row / 500 != 65
+                        && row / 3000 != 13
+                        && (row < 60_000 || row >= 70_000));
+    }
+
+    private static Readings selectReadings(int rowCount, IntPredicate isPresent) {
+        double[] values = SearchSession.generateReadings(rowCount).values();
+        int[] rows = IntStream.range(0, rowCount).filter(isPresent).toArray();
         return new Readings(
                 Arrays.stream(rows).asLongStream().toArray(),
                 Arrays.stream(rows).mapToDouble(row -> values[row] + 2.0 * row).toArray(),

@@ -110,7 +110,8 @@ final class ChunkContents implements AutoCloseable {
                                 previous,
                                 GridMessages.toShifts(options.getDrawInputs()),
                                 ChunkMessages.decodeDoubles(
-                                        options.getDrawInputs().getEdgeValues()))
+                                        options.getDrawInputs().getEdgeValues()),
+                                options.getDrawInputs().getEndsSection())
                 : fill.fillGaps(readings, onGrid.grid(), previous);
     }
 
