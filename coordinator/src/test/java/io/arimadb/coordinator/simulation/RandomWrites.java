@@ -44,14 +44,16 @@ final class RandomWrites {
     }
 
     List<Statement> drawTransaction() {
-        return switch (random.nextInt(16)) {
+        return switch (random.nextInt(18)) {
             case 0 -> List.of(new Truncate(), drawLoad(true));
             case 1 -> List.of(random.nextInt(4) == 0 ? new Truncate() : drawLoad(random.nextBoolean()));
             case 2 -> List.of(new Delete(drawRange(endKey - firstKey)));
             case 3, 4, 5 -> List.of(drawAppend());
             case 6, 7, 8 -> List.of(drawLateRows());
             case 9 -> List.of(drawLateRows(), new Delete(drawRange(MAX_BLOCK_SIZE)), drawLateRows());
-            default -> drawCorrections();
+            case 10 -> List.of(drawRepeatedKey());
+ case 11 -> List.of(drawOutliers());
+ default -> drawCorrections();
         };
     }
 
@@ -65,6 +67,22 @@ final class RandomWrites {
     private Insert drawLateRows() {
         return new Insert(List.of(new Rows(Stream.generate(() -> drawRow(random.nextLong(firstKey, endKey)))
                 .limit(drawSize(MAX_BLOCK_SIZE))
+                .toList())));
+    }
+
+    /** Can exceed a chunk, which cannot be split within a key. */
+    private Insert drawRepeatedKey() {
+        long key = random.nextLong(firstKey, endKey);
+        return new Insert(List.of(new Rows(Stream.generate(() -> drawRow(key))
+                .limit(random.nextInt(1, 3 * SimulatedCluster.CHUNK_CAPACITY / 2))
+                .toList())));
+    }
+
+    private Insert drawOutliers() {
+        return new Insert(List.of(new Rows(Stream.of(Long.MIN_VALUE, random.nextLong(), Long.MAX_VALUE)
+                .skip(random.nextInt(3))
+                .limit(random.nextInt(1, 4))
+                .map(this::drawRow)
                 .toList())));
     }
 

@@ -297,6 +297,9 @@ final class Simulation {
     private void checkMaintenanceEnds(Set<Integer> lostWorkerIds) {
         leader.chunkMaintenance.close();
         cluster.workers.forEach(Simulation::restoreDisk);
+        if (cluster.workers.size() - lostWorkerIds.size() > REPLICATION_FACTOR && random.nextInt(4) == 0) {
+            shrinkDisk(cluster.drawWorker());
+        }
         long endNanos = loop.getNanos() + RECOVERY_TIMEOUT.toNanos();
         Optional<String> unfinishedWork;
         boolean wasIdle = false;

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.simulation;
 
+import io.arimadb.storage.block.BlockEncoder;
+
 import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
 
 import com.google.common.collect.Sets;
@@ -102,6 +104,10 @@ final class StorageChecker {
     private Optional<String> findUnclusteredChunk(TableSnapshot snapshot) {
         Rows rows = table.getAcknowledgedRows();
         List<KeyRange> intervals = rows.listChunkIntervals();
+        if (intervals.stream().anyMatch(keys -> cluster.countRows(rows.selectKeys(keys)) > BlockEncoder.MAX_ROW_COUNT)) {
+            // A table is not clustered if the rows of one key exceed a block.
+            return Optional.empty();
+        }
         int[] baseRowCounts = new int[intervals.size()];
         for (BlockEntry block : snapshot.getBlocks()) {
             int index = KeyRange.findStartIndex(intervals, block.keyRange());
