@@ -47,7 +47,7 @@ final class RandomWrites {
         return switch (random.nextInt(18)) {
             case 0 -> List.of(new Truncate(), drawLoad(true));
             case 1 -> List.of(random.nextInt(4) == 0 ? new Truncate() : drawLoad(random.nextBoolean()));
-            case 2 -> List.of(new Delete(drawRange(endKey - firstKey)));
+            case 2 -> List.of(drawDeletion());
             case 3, 4, 5 -> List.of(drawAppend());
             case 6, 7, 8 -> List.of(drawLateRows());
             case 9 -> List.of(drawLateRows(), new Delete(drawRange(MAX_BLOCK_SIZE)), drawLateRows());
@@ -57,7 +57,11 @@ final class RandomWrites {
         };
     }
 
-    private Insert drawAppend() {
+    Delete drawDeletion() {
+ return new Delete(drawRange(endKey - firstKey));
+ }
+
+ private Insert drawAppend() {
         long startKey = endKey;
         endKey += (long) KEY_STEP * drawSize(MAX_BLOCK_SIZE);
         return new Insert(List.of(new Rows(drawRows(new KeyRange(startKey, endKey - 1)))));

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.simulation;
 
+import java.util.function.Consumer;
+
 import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -11,7 +13,10 @@ import java.util.Random;
 
 /** The production state machine without a log, with seeded identifiers. */
 final class SimulatedCatalog extends AbstractCatalog {
-    private final PlantedFault plantedFault;
+    /** Sees each command before it is applied. It must not block. */
+ Consumer<CatalogCommand> commandListener = _ -> {};
+
+ private final PlantedFault plantedFault;
     private final Random random;
     private long epoch = 1;
     private int clusteringCount;
@@ -43,7 +48,8 @@ final class SimulatedCatalog extends AbstractCatalog {
 
     @Override
     public long executeAsLeader(long commandEpoch, CatalogCommand command) {
-        long result = super.executeAsLeader(commandEpoch, plantedFault.corruptCommand(command, getLocalState()));
+        commandListener.accept(command);
+ long result = super.executeAsLeader(commandEpoch, plantedFault.corruptCommand(command, getLocalState()));
         clusteringCount += command.getReplaceBlocks().getReplacedRangesCount() > 0 ? 1 : 0;
         mergeCount += command.getReplaceBlocks().getRemovedBlockIdsCount() > 0 ? 1 : 0;
         return result;

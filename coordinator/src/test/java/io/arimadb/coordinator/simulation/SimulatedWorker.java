@@ -72,10 +72,14 @@ final class SimulatedWorker {
         return state == State.RUNNING;
     }
 
+    /** Returns whether the coordinator knows of the worker's last crash. */
+    boolean hasReportedBoot() {
+        return cluster.getStatus(id).orElseThrow().bootId() == bootId;
+    }
+
     /** Reports the disk usage, unless the worker is down or has not yet registered again. */
     void sendHeartbeat() {
-        WorkerStatus status = cluster.getStatus(id).orElseThrow();
-        if ((isRunning() || state == State.STALLED) && status.live() && status.bootId() == bootId) {
+        if ((isRunning() || state == State.STALLED) && cluster.isLive(id) && hasReportedBoot()) {
             reportStatus(true);
         }
     }

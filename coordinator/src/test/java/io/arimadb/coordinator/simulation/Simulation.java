@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.simulation;
 
+import io.arimadb.rpc.proto.CatalogCommand;
+
 import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
 
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -80,8 +82,9 @@ final class Simulation {
         }
         previousState = cluster.catalog.read();
         var _ = cluster.catalog.addChangeListener(this::observeState);
-        startLeader();
-        runPeriodicTasks();
+        cluster.catalog.commandListener = this::observeCommand;
+ startLeader();
+ runPeriodicTasks();
         cluster.messageFaultRate = List.of(0.0, 0.01, 0.1).get(random.nextInt(3));
         scheduleAtRandom(random.nextInt(random.nextInt(4) == 0 ? 40 : 8), this::writeRows);
         scheduleAtRandom(random.nextInt(1, 6), this::submitSearch);
@@ -92,6 +95,15 @@ final class Simulation {
         checkSearchesEnd();
         checkMaintenanceEnds(lostWorkerIds);
         return new Outcome(loop.getTraceDigest(), cluster.workers.size(), cluster.situations);
+    }
+
+    /** The simulated catalog has no latency, so a deletion could not otherwise overtake a compaction's command. */
+    private void observeCommand(CatalogCommand command) {
+        checker.checkAddedBlocks(command.getReplaceBlocks().getAddedBlocksList());
+        boolean isCompactionCommand = command.getBeginTransaction().getIsCompaction() || command.hasReplaceBlocks();
+        if (isCompactionCommand && !areFaultsOver && random.nextInt(16) == 0) {
+            table.runTransaction(List.of(writes.drawDeletion()));
+        }
     }
 
     /** A compaction is short, so events at uniform times would rarely meet one. */

@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.simulation;
 
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.WrittenBlock;
+
 import io.arimadb.storage.block.BlockEncoder;
 
 import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
@@ -65,6 +68,22 @@ final class StorageChecker {
                     "block %s has too few copies on its replicas %s",
                     block.id(),
                     workerIds);
+        }
+    }
+
+    /** Checks that a compaction commits no replica on a worker that is known to have restarted without it. */
+    void checkAddedBlocks(List<WrittenBlock> blocks) {
+        for (WrittenBlock block : blocks) {
+            BlockId blockId = BlockMessages.fromMessage(block.getId());
+            for (int workerId : block.getReplicaWorkerIdsList()) {
+                SimulatedWorker worker = cluster.getWorker(workerId);
+                cluster.loop.check(
+                        worker.blocks.storesBlock(blockId) || !worker.hasReportedBoot() || !cluster.catalog.read().isTransactionOpen(blockId.transactionId()),
+                        "P7",
+                        "a compaction commits block %s, which worker %d has lost",
+                        blockId,
+                        workerId);
+            }
         }
     }
 
