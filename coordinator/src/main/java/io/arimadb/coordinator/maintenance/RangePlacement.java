@@ -31,6 +31,9 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
     /** Clustering leaves this part of each disk budget to users' writes. */
     private static final double MIN_FREE_DISK_FRACTION = 0.2;
 
+    /** The search for workers with room drops this share of them in each step. */
+    private static final int OMITTED_WORKER_DIVISOR = 16;
+
     /** Keeps the catalog record of one compaction under its limit. */
     private static final int MAX_RANGE_COUNT = 1 << 15;
 
@@ -39,6 +42,30 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
      * more others, and multiply the chance that a simultaneous loss of machines takes all copies of a block (journal/placement.md).
      */
     private static final int GROUPING_COUNT = Integer.getInteger("arimadb.replicaGroupings", 1);
+
+    /** Returns this placement without its fullest workers, if the others have room for all of {@code chosen}. */
+    RangePlacement omitFullWorkers(List<TableRange> allRanges, List<TableRange> chosen) {
+        List<WorkerStatus> candidates = workers.stream()
+                .filter(worker -> getUsableBytes(worker) > 0)
+                .sorted(Comparator.comparingDouble(RangePlacement::getUsableBytes))
+                .toList();
+        double neededBytes = state.getReplicationFactor()
+                * estimateRowBytes()
+                * chosen.stream().mapToDouble(TableRange::rowCount).sum();
+        while (candidates.size() >= state.getReplicationFactor()
+                && candidates.stream()
+                                .mapToDouble(RangePlacement::getUsableBytes)
+                                .sum()
+                        >= neededBytes) {
+            RangePlacement reduced = new RangePlacement(state, candidates, placement, table);
+            Map<Integer, List<TableRange>> assigned = reduced.balanceRanges(allRanges, chosen);
+            if (reduced.selectFittingRanges(assigned).equals(assigned)) {
+                return reduced;
+            }
+            candidates = candidates.subList(Math.ceilDiv(candidates.size(), OMITTED_WORKER_DIVISOR), candidates.size());
+        }
+        return this;
+    }
 
     /**
      * Returns those of {@code chosen} that the disks have room for, by worker. The old blocks of ranges that are not placed
@@ -60,8 +87,10 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
      */
     BlockTarget chooseTarget(BlockId id, TableRange range, int workerId, double position) {
         return placement.chooseTarget(
-                id, Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)), (int)
-                        (position * GROUPING_COUNT));
+                id,
+                Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
+                (int) (position * GROUPING_COUNT),
+                Set.copyOf(Lists.transform(workers, WorkerStatus::id))::contains);
     }
 
     private Map<Integer, List<TableRange>> balanceRanges(List<TableRange> allRanges, List<TableRange> chosen) {
@@ -104,9 +133,8 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
 
     private Map<Integer, List<TableRange>> selectFittingRanges(Map<Integer, List<TableRange>> assigned) {
         Map<Integer, Double> freeBytes = new HashMap<>();
-        workers.forEach(worker -> freeBytes.put(
-                worker.id(), worker.getFreeDiskBytes() - MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes()));
-        double bytesPerRow = (double) table.sumStoredBytes() / table.sumStoredRows();
+        workers.forEach(worker -> freeBytes.put(worker.id(), getUsableBytes(worker)));
+        double bytesPerRow = estimateRowBytes();
         Map<Integer, List<TableRange>> fitting = new TreeMap<>();
         assigned.forEach((workerId, ranges) -> {
             Map<List<Integer>, List<Integer>> replicasByBase = new HashMap<>();
@@ -122,5 +150,13 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
             }
         });
         return fitting;
+    }
+
+    private double estimateRowBytes() {
+        return (double) table.sumStoredBytes() / table.sumStoredRows();
+    }
+
+    private static double getUsableBytes(WorkerStatus worker) {
+        return worker.getFreeDiskBytes() - MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes();
     }
 }

@@ -72,7 +72,7 @@ record TableClusterer(
         RangePlacement targets = createPlacement(table, context.listWritableWorkers());
         List<TableRange> chosen = planner.chooseRanges();
         if (!chosen.isEmpty()) {
-            return targets.assignRanges(planner.getRanges(), chosen);
+            return targets.omitFullWorkers(planner.getRanges(), chosen).assignRanges(planner.getRanges(), chosen);
         }
         if (assignMovedRanges(targets, planner).isEmpty()) {
             return Map.of();
@@ -96,6 +96,8 @@ record TableClusterer(
         ClusteringPlanner planner = createPlanner(table)
                 .orElseThrow(() -> new ArimadbException(ErrorCode.SERIALIZATION_FAILURE, "the table has shrunk"));
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
+        RangePlacement targets = createPlacement(table, context.listWritableWorkers())
+                .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
         RangeSortJob job =
                 new RangeSortJob(context.getChunkCluster(), table, transactionId, assignRanges(table, planner));
         try {
@@ -107,7 +109,7 @@ record TableClusterer(
         Metrics.counter("arimadb.clustering.fetched.bytes").increment((double) job.getFetchedByteCount());
         shareSort(table, job);
         sortListener.run();
-        Map<TableRange, WrittenBlock> blocks = replicateBlocks(table, job.getSortedBlocks());
+        Map<TableRange, WrittenBlock> blocks = replicateBlocks(targets, job.getSortedBlocks());
         blocks.values().removeIf(isIntact.negate());
         if (blocks.isEmpty() && job.getTaskCount() > 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no range was sorted and replicated");
@@ -164,8 +166,7 @@ record TableClusterer(
         }
     }
 
-    private Map<TableRange, WrittenBlock> replicateBlocks(TableSnapshot table, Map<TableRange, WrittenBlock> sorted) {
-        RangePlacement ranges = createPlacement(table, context.listWritableWorkers());
+    private Map<TableRange, WrittenBlock> replicateBlocks(RangePlacement ranges, Map<TableRange, WrittenBlock> sorted) {
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         context.getScheduler()
                 .mapConcurrently(

@@ -15,10 +15,12 @@ import io.arimadb.rpc.scheduler.WorkerHealth;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +53,7 @@ public final class BlockPlacement {
 
     /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. */
     public BlockTarget chooseTarget(String tableName, BlockId id) {
-        return createTarget(id, List.of(), 0, cursors.getUnchecked(tableName)::getAndIncrement);
+        return createTarget(id, List.of(), 0, _ -> true, cursors.getUnchecked(tableName)::getAndIncrement);
     }
 
     /** As {@link #chooseTarget(String, BlockId)}, starting with those of {@code workerIds} that take writes.
@@ -59,7 +61,13 @@ public final class BlockPlacement {
      * @param groupingIndex 0 for the usual groups; each other value gives every worker other partners
      */
     public BlockTarget chooseTarget(BlockId id, List<Integer> workerIds, int groupingIndex) {
-        return createTarget(id, workerIds, groupingIndex, () -> id.transactionId() + id.sequence());
+        return chooseTarget(id, workerIds, groupingIndex, _ -> true);
+    }
+
+    /** As {@link #chooseTarget(BlockId, List, int)}, with the workers that fail {@code hasRoom} as the last choice. */
+    public BlockTarget chooseTarget(
+            BlockId id, List<Integer> workerIds, int groupingIndex, Predicate<Integer> hasRoom) {
+        return createTarget(id, workerIds, groupingIndex, hasRoom, () -> id.transactionId() + id.sequence());
     }
 
     /** Returns whether the worker is live, has disk space, and was not recently a straggler. */
@@ -67,7 +75,8 @@ public final class BlockPlacement {
         return membership.getStatus(workerId).filter(this::isPreferred).isPresent();
     }
 
-    private BlockTarget createTarget(BlockId id, List<Integer> firstIds, int groupingIndex, LongSupplier cursor) {
+    private BlockTarget createTarget(
+            BlockId id, List<Integer> firstIds, int groupingIndex, Predicate<Integer> hasRoom, LongSupplier cursor) {
         int replicaCount = catalog.getLocalState().getReplicationFactor();
         List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
         workers.removeIf(WorkerStatus::draining);
@@ -94,6 +103,7 @@ public final class BlockPlacement {
                 .flatMap(List::stream)
                 .map(WorkerStatus::id)
                 .distinct()
+                .sorted(Comparator.comparing(hasRoom.negate()::test))
                 .limit((long) replicaCount + SPARE_COUNT)
                 .toList();
         return BlockTarget.newBuilder()

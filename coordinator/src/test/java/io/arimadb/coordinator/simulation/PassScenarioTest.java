@@ -10,8 +10,10 @@ import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ValueSlice;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,24 @@ class PassScenarioTest {
         cluster.drawWorker().recover();
         cluster.loop.runFor(Duration.ofSeconds(5));
         assertThat(search.getStatus()).isEqualTo(Status.COMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 1.3})
+    void clustersAroundAWorkerWithoutRoom(double budgetRatio) {
+        startCluster(6, 24);
+        SimulatedBlockService disk = cluster.workers.stream()
+                .map(worker -> worker.blocks)
+                .max(Comparator.comparingLong(SimulatedBlockService::getUsedBytes))
+                .orElseThrow();
+        disk.diskBudgetBytes = (long) (budgetRatio * disk.getUsedBytes());
+        cluster.workers.forEach(SimulatedWorker::sendHeartbeat);
+
+        leader.startBlockMaintenance();
+        cluster.loop.runFor(Duration.ofMinutes(2));
+
+        assertThat(new StorageChecker(cluster, table).findUnfinishedWork(Set.of()))
+                .isEmpty();
     }
 
     @Test

@@ -52,16 +52,16 @@ final class RandomWrites {
             case 6, 7, 8 -> List.of(drawLateRows());
             case 9 -> List.of(drawLateRows(), new Delete(drawRange(MAX_BLOCK_SIZE)), drawLateRows());
             case 10 -> List.of(drawRepeatedKey());
- case 11 -> List.of(drawOutliers());
- default -> drawCorrections();
+            case 11 -> List.of(drawOutliers());
+            default -> drawCorrections();
         };
     }
 
     Delete drawDeletion() {
- return new Delete(drawRange(endKey - firstKey));
- }
+        return new Delete(drawRange(endKey - firstKey));
+    }
 
- private Insert drawAppend() {
+    private Insert drawAppend() {
         long startKey = endKey;
         endKey += (long) KEY_STEP * drawSize(MAX_BLOCK_SIZE);
         return new Insert(List.of(new Rows(drawRows(new KeyRange(startKey, endKey - 1)))));

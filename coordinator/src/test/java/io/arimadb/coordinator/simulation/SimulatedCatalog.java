@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.simulation;
 
-import java.util.function.Consumer;
-
 import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -10,13 +8,14 @@ import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.function.Consumer;
 
 /** The production state machine without a log, with seeded identifiers. */
 final class SimulatedCatalog extends AbstractCatalog {
     /** Sees each command before it is applied. It must not block. */
- Consumer<CatalogCommand> commandListener = _ -> {};
+    Consumer<CatalogCommand> commandListener = _ -> {};
 
- private final PlantedFault plantedFault;
+    private final PlantedFault plantedFault;
     private final Random random;
     private long epoch = 1;
     private int clusteringCount;
@@ -49,7 +48,7 @@ final class SimulatedCatalog extends AbstractCatalog {
     @Override
     public long executeAsLeader(long commandEpoch, CatalogCommand command) {
         commandListener.accept(command);
- long result = super.executeAsLeader(commandEpoch, plantedFault.corruptCommand(command, getLocalState()));
+        long result = super.executeAsLeader(commandEpoch, plantedFault.corruptCommand(command, getLocalState()));
         clusteringCount += command.getReplaceBlocks().getReplacedRangesCount() > 0 ? 1 : 0;
         mergeCount += command.getReplaceBlocks().getRemovedBlockIdsCount() > 0 ? 1 : 0;
         return result;

@@ -1,13 +1,12 @@
 package io.arimadb.coordinator.simulation;
 
-import io.arimadb.rpc.proto.CatalogCommand;
-
 import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
 
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
+import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,8 +82,8 @@ final class Simulation {
         previousState = cluster.catalog.read();
         var _ = cluster.catalog.addChangeListener(this::observeState);
         cluster.catalog.commandListener = this::observeCommand;
- startLeader();
- runPeriodicTasks();
+        startLeader();
+        runPeriodicTasks();
         cluster.messageFaultRate = List.of(0.0, 0.01, 0.1).get(random.nextInt(3));
         scheduleAtRandom(random.nextInt(random.nextInt(4) == 0 ? 40 : 8), this::writeRows);
         scheduleAtRandom(random.nextInt(1, 6), this::submitSearch);

@@ -1,18 +1,16 @@
 package io.arimadb.coordinator.simulation;
 
-import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.WrittenBlock;
-
-import io.arimadb.storage.block.BlockEncoder;
-
 import static io.arimadb.coordinator.simulation.SimulatedCluster.REPLICATION_FACTOR;
 
 import com.google.common.collect.Sets;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.block.BlockEncoder;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +76,9 @@ final class StorageChecker {
             for (int workerId : block.getReplicaWorkerIdsList()) {
                 SimulatedWorker worker = cluster.getWorker(workerId);
                 cluster.loop.check(
-                        worker.blocks.storesBlock(blockId) || !worker.hasReportedBoot() || !cluster.catalog.read().isTransactionOpen(blockId.transactionId()),
+                        worker.blocks.storesBlock(blockId)
+                                || !worker.hasReportedBoot()
+                                || !cluster.catalog.read().isTransactionOpen(blockId.transactionId()),
                         "P7",
                         "a compaction commits block %s, which worker %d has lost",
                         blockId,
@@ -123,7 +123,8 @@ final class StorageChecker {
     private Optional<String> findUnclusteredChunk(TableSnapshot snapshot) {
         Rows rows = table.getAcknowledgedRows();
         List<KeyRange> intervals = rows.listChunkIntervals();
-        if (intervals.stream().anyMatch(keys -> cluster.countRows(rows.selectKeys(keys)) > BlockEncoder.MAX_ROW_COUNT)) {
+        if (intervals.stream()
+                .anyMatch(keys -> cluster.countRows(rows.selectKeys(keys)) > BlockEncoder.MAX_ROW_COUNT)) {
             // A table is not clustered if the rows of one key exceed a block.
             return Optional.empty();
         }
