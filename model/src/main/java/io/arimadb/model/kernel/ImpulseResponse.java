@@ -1,7 +1,7 @@
 package io.arimadb.model.kernel;
 
-import static io.arimadb.model.kernel.LaneMoments.BLOCK_LENGTH;
-import static io.arimadb.model.kernel.LaneMoments.NODE_COUNT;
+import static io.arimadb.model.kernel.BlockMoments.BLOCK_LENGTH;
+import static io.arimadb.model.kernel.BlockMoments.NODE_COUNT;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.DoubleDoubles;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * The state that a unit input leaves many rows later. It is smooth if all slow MA roots are near 1, so a lane's {@link
- * LaneMoments} replace all but the last block of its sweep from zero (journal/slow-roots.md). Thread-safe.
+ * BlockMoments} replace all but the last block of its sweep from zero (journal/slow-roots.md). Thread-safe.
  */
 final class ImpulseResponse {
     /** A sweep of fewer blocks costs too little to justify the memory of the moments. */
@@ -37,10 +37,10 @@ final class ImpulseResponse {
     /** The state after {@code arLag + 1} steps from zero, for a unit input at each of the steps from {@code -arLag} to 0. */
     private final List<double[]> initialResponses;
 
-    /** The response at the end of a lane to each node of each block, in the order of {@link LaneMoments#values}. */
+    /** The response at the end of a lane to each node of each block, in the order of {@link BlockMoments#values}. */
     private final List<double[]> blockResponses = new ArrayList<>();
 
-    /** The last {@link LaneMoments#NODE_COUNT} of {@link #blockResponses}, before rounding. */
+    /** The last {@link BlockMoments#NODE_COUNT} of {@link #blockResponses}, before rounding. */
     private List<double[]> lastResponses;
 
     private ImpulseResponse(Recurrence recurrence) {
@@ -50,7 +50,7 @@ final class ImpulseResponse {
         initialResponses =
                 IntStream.rangeClosed(-arLag, 0).mapToObj(this::runImpulse).toList();
         lastResponses = IntStream.range(0, NODE_COUNT)
-                .mapToObj(node -> computeResponse(LaneMoments.getNodeLag(node)))
+                .mapToObj(node -> computeResponse(BlockMoments.getNodeLag(node)))
                 .toList();
         lastResponses.forEach(response -> blockResponses.add(roundState(response)));
     }
@@ -76,8 +76,8 @@ final class ImpulseResponse {
     void addEarlierBlocks(Recurrence laneRecurrence, ChunkRows rows, List<double[]> laneStates) {
         int laneLength = rows.getLaneLength();
         double[] moments =
-                LaneMoments.getMoments(rows, laneRecurrence.getRowFormat()).values();
-        double[][] responses = getBlockResponses(LaneMoments.countBlocks(laneLength));
+                BlockMoments.getMoments(rows, laneRecurrence.getRowFormat()).values();
+        double[][] responses = getBlockResponses(BlockMoments.countBlocks(laneLength));
         double[] sums = new double[LANE_COUNT * laneStates.getFirst().length];
         for (int node = responses.length - 1; node >= 0; node--) {
             addOuterProduct(responses[node], moments, node * LANE_COUNT, sums);
@@ -124,7 +124,7 @@ final class ImpulseResponse {
         for (int node = 0; node < NODE_COUNT; node++) {
             double[] response = blockResponses.get(node);
             for (int i = 0; i < errors.length; i++) {
-                errors[i] -= LaneMoments.getBasisValue(node, lag) * response[i];
+                errors[i] -= BlockMoments.getBasisValue(node, lag) * response[i];
                 magnitudes[i] = Math.max(Math.abs(magnitudes[i]), Math.abs(response[i]));
             }
         }

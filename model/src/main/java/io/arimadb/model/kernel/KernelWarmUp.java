@@ -60,7 +60,7 @@ public final class KernelWarmUp {
         List<Recurrence> recurrences = listCommonRecurrences();
         recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().steady()));
         for (int run = 0; run < MOMENT_RUN_COUNT; run++) {
-            LaneMoments.getMoments(
+            BlockMoments.getMoments(
                     new ChunkRows(chunk, history), recurrences.getFirst().getRowFormat());
         }
         try (BudgetedCache cache = new BudgetedCache(new MemoryBudget(4 * CACHE_BYTES), "the warm-up", CACHE_BYTES)) {

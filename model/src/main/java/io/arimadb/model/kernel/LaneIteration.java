@@ -22,7 +22,7 @@ final class LaneIteration {
     /** A shorter sweep costs about as much as the cache. */
     private static final int MIN_CACHED_STEP_COUNT = 1024;
 
-    private static final int MIN_INTERPOLATED_STEP_COUNT = 2 * LaneMoments.BLOCK_LENGTH;
+    private static final int MIN_INTERPOLATED_STEP_COUNT = 2 * BlockMoments.BLOCK_LENGTH;
 
     private final RecurrenceTask task;
     private final FilterGraph graph;
@@ -142,7 +142,7 @@ final class LaneIteration {
     }
 
     private List<double[]> interpolateZeroSweep(ImpulseResponse response, ChunkRows rows) {
-        sweep.startAt(laneLength - LaneMoments.BLOCK_LENGTH, ZERO_STATES);
+        sweep.startAt(laneLength - BlockMoments.BLOCK_LENGTH, ZERO_STATES);
         advanceSweep(laneLength);
         List<double[]> laneStates = getLaneStates();
         response.addEarlierBlocks(task.recurrence(), rows, laneStates);

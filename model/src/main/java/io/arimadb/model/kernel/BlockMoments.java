@@ -19,7 +19,7 @@ import jdk.incubator.vector.DoubleVector;
  *
  * @param values indexed by block number minus 1, then node, then lane
  */
-record LaneMoments(double[] values) {
+record BlockMoments(double[] values) {
     static final int BLOCK_LENGTH = 2048;
 
     /** Interpolates a real exponential that starts one block earlier to about 1e-16. */
@@ -35,7 +35,7 @@ record LaneMoments(double[] values) {
 
     /** The Lagrange basis, indexed by node, then by row of a block. */
     private static final double[][] BASIS =
-            IntStream.range(0, NODE_COUNT).mapToObj(LaneMoments::computeBasis).toArray(double[][]::new);
+            IntStream.range(0, NODE_COUNT).mapToObj(BlockMoments::computeBasis).toArray(double[][]::new);
 
     private record Key(DifferencedRows.Format format, ImmutableDoubleArray history, int length)
             implements StatisticKey {
@@ -46,10 +46,11 @@ record LaneMoments(double[] values) {
     }
 
     /** Returns the moments from the chunk's cache, or reads the chunk to compute them. */
-    static LaneMoments getMoments(ChunkRows rows, DifferencedRows.Format format) {
+    static BlockMoments getMoments(ChunkRows rows, DifferencedRows.Format format) {
         int length = countBlocks(rows.getLaneLength()) * NODE_COUNT * LANE_COUNT;
         Key key = new Key(format, rows.copyHistory(format.getTotalLag()), length);
-        return rows.getValues().memoize(key, LaneMoments.class, () -> computeMoments(rows, format, new double[length]));
+        return rows.getValues()
+                .memoize(key, BlockMoments.class, () -> computeMoments(rows, format, new double[length]));
     }
 
     /** Returns the number of blocks with moments in a lane. */
@@ -66,7 +67,7 @@ record LaneMoments(double[] values) {
         return BASIS[node][BLOCK_LENGTH - 1 - lag];
     }
 
-    private static LaneMoments computeMoments(ChunkRows rows, DifferencedRows.Format format, double[] moments) {
+    private static BlockMoments computeMoments(ChunkRows rows, DifferencedRows.Format format, double[] moments) {
         DifferencedRows lanes = rows.getLanes(format);
         int laneLength = rows.getLaneLength();
         for (int step = 0; step < laneLength - BLOCK_LENGTH; ) {
@@ -89,7 +90,7 @@ record LaneMoments(double[] values) {
             }
             step += stepCount;
         }
-        return new LaneMoments(moments);
+        return new BlockMoments(moments);
     }
 
     /** Calls no helper that takes or returns a vector, since one that is not inlined allocates it on the heap. */
