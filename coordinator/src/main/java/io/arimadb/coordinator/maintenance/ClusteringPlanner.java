@@ -24,6 +24,9 @@ final class ClusteringPlanner {
     private static final int MIN_TOLERATED_TOMBSTONE_COUNT = 16;
     private static final int MAX_LATER_BLOCK_COUNT = 32;
 
+    private static final int MIN_UNLIMITED_CHUNK_ROWS = 1 << 16;
+    private static final int MAX_SMALL_BLOCK_COUNT = 4096;
+
     private final TableSnapshot table;
     private final long minRowCount;
     private final List<TableRange> ranges;
@@ -68,9 +71,16 @@ final class ClusteringPlanner {
                 2 * table.sumStoredBytes() / Math.max(1, table.sumStoredRows()));
     }
 
-    /** Returns the number of added rows that justifies a rewrite. A table with fewer rows is never clustered. */
+    /** Returns the number of added rows that justifies a rewrite.  */
     static long getMinRowCount(int blockRows) {
         return Math.ceilDiv(blockRows, ADDED_ROW_DIVISOR);
+    }
+
+    /** Returns whether the table is large enough to gain from clustering, and would not become too many tiny files. */
+    static boolean isEligible(TableSnapshot table, int chunkRows) {
+        long rowCount = table.sumStoredRows();
+        return rowCount >= getMinRowCount(chooseBlockRows(table, chunkRows))
+                && (chunkRows >= MIN_UNLIMITED_CHUNK_ROWS || rowCount <= (long) MAX_SMALL_BLOCK_COUNT * chunkRows);
     }
 
     /** Returns all ranges in key order, empty ones included. */

@@ -56,15 +56,15 @@ record TableClusterer(
         return table.id() + ":(clustering)";
     }
 
-    /** Counts the rows of the table's ranges, unless it is too small to be clustered. */
+    /** Counts the rows of the table's ranges, unless it is not to be clustered. */
     Optional<ClusteringPlanner> createPlanner(TableSnapshot table) {
-        int blockRows = ClusteringPlanner.chooseBlockRows(
-                table, context.catalog().getLocalState().getChunkRows());
-        return table.sumStoredRows() < ClusteringPlanner.getMinRowCount(blockRows)
-                ? Optional.empty()
-                : Optional.of(new ClusteringPlanner(
-                                table, plans.getPlan(table, getQueueKey(table), blockRows), blockRows))
-                        .filter(ClusteringPlanner::canCluster);
+        int chunkRows = context.catalog().getLocalState().getChunkRows();
+        if (!ClusteringPlanner.isEligible(table, chunkRows)) {
+            return Optional.empty();
+        }
+        int blockRows = ClusteringPlanner.chooseBlockRows(table, chunkRows);
+        return Optional.of(new ClusteringPlanner(table, plans.getPlan(table, getQueueKey(table), blockRows), blockRows))
+                .filter(ClusteringPlanner::canCluster);
     }
 
     /** Returns the ranges that are due and that the disks have room for, by the worker that should sort them. */
