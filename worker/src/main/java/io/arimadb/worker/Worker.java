@@ -1,5 +1,7 @@
 package io.arimadb.worker;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.FairExecutor;
@@ -14,12 +16,14 @@ import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.worker.block.BlockScrubber;
 import io.arimadb.worker.block.BlockService;
 import io.arimadb.worker.block.BlockStore;
-import io.arimadb.worker.chunk.ChunkSegment;
 import io.arimadb.worker.chunk.ChunkService;
 import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +42,7 @@ public final class Worker implements AutoCloseable {
     private final MemoryBudget memoryBudget = MemoryBudget.createForProcess();
     private final BlockStore blockStore;
     private final BlockScrubber scrubber;
-    private final List<ChunkSegment> segments;
+    private final int segmentCount;
     private final ChunkStore chunkStore;
     private final RpcChannels channels;
     private final RpcServer server;
@@ -46,20 +50,15 @@ public final class Worker implements AutoCloseable {
     private final List<Thread> warmUpThreads;
 
     private Worker(WorkerConfig config) {
-        int segmentCount = config.segmentCount();
+        segmentCount = config.segmentCount();
         List<Path> directories = IntStream.range(0, segmentCount)
                 .mapToObj(index -> config.dataDirectory().resolve("segment-" + index))
                 .toList();
         BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes());
         blockStore = blocks;
         scrubber = new BlockScrubber(blocks);
-        segments = IntStream.range(0, segmentCount)
-                .mapToObj(index -> new ChunkSegment(
-                        directories.get(index).resolve("chunks"),
-                        config.memoryBudgetBytes() / segmentCount,
-                        () -> blocks.getBudgetBytes() / segmentCount - blocks.getUsedBytes(index)))
-                .toList();
-        chunkStore = new ChunkStore(segments);
+        directories.forEach(Worker::deleteSpillFiles);
+        chunkStore = new ChunkStore(config.memoryBudgetBytes());
         channels = new RpcChannels(config.tls());
         WorkerDirectory peers = new WorkerDirectory(channels);
         membership = new WorkerMembership(
@@ -120,6 +119,18 @@ public final class Worker implements AutoCloseable {
         blockStore.close();
     }
 
+    /** Releases up to 0.2.0 wrote evicted chunks to {@code chunks} in each segment's directory. */
+    private static void deleteSpillFiles(Path segmentDirectory) {
+        Path directory = segmentDirectory.resolve("chunks");
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Prepares code and memory for long series, once this worker stores enough rows to expect them. */
     private void warmUp() {
         try {
@@ -134,8 +145,7 @@ public final class Worker implements AutoCloseable {
     private void warmUpRedistribution(WorkerConfig config) {
         try {
             waitForBlocks(REDISTRIBUTION_WARM_UP_BLOCK_BYTES);
-            new RedistributionWarmUp(config.dataDirectory().resolve("warm-up"), config.tls(), executor, memoryBudget)
-                    .runRounds(chunkStore);
+            new RedistributionWarmUp(config.tls(), executor, memoryBudget).runRounds(chunkStore);
             LOGGER.info("Redistribution warm-up finished");
         } catch (ArimadbException e) {
             LOGGER.info("Redistribution warm-up stopped: {}", e.getMessage());
@@ -154,11 +164,11 @@ public final class Worker implements AutoCloseable {
     }
 
     private List<SegmentUsage> getSegmentUsage() {
-        long diskBudgetBytes = blockStore.getBudgetBytes() / segments.size();
-        return IntStream.range(0, segments.size())
+        long diskBudgetBytes = blockStore.getBudgetBytes() / segmentCount;
+        return IntStream.range(0, segmentCount)
                 .mapToObj(index -> SegmentUsage.newBuilder()
-                        .setMemoryBudgetBytes(segments.get(index).getMemoryBudgetBytes())
-                        .setMemoryUsedBytes(segments.get(index).getMemoryUsedBytes())
+                        .setMemoryBudgetBytes(chunkStore.getBudgetBytes() / segmentCount)
+                        .setMemoryUsedBytes(chunkStore.getUsedBytes() / segmentCount)
                         .setDiskBudgetBytes(diskBudgetBytes)
                         .setDiskUsedBytes(blockStore.getUsedBytes(index))
                         .build())

@@ -1,6 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
-import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.storage.KeyRange;
@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,17 @@ public final class Chunk {
     /** The boot id of each worker at the time it received the chunk. A restart loses all chunks. */
     final Map<Integer, Long> bootIdsByHolder = new LinkedHashMap<>();
 
-    final Map<Integer, ListenableFuture<?>> buildsByWorker = new LinkedHashMap<>();
     final ReadResults results = new ReadResults();
     /** The worker that computes on this chunk when all is well, chosen to balance the series. */
     @Nullable
     Integer primaryWorkerId;
+    /** The worker that takes over from the primary one. It holds a second copy if it has the memory. */
+    @Nullable
+    Integer standbyWorkerId;
+    /** The replicas of the chunk's base block when they were last looked up. Empty if the chunk is not clustered. */
+    List<Integer> replicaIds = List.of();
+    /** Whether a series has acquired the chunk since the last round of maintenance. */
+    boolean isRecentlyAcquired;
     /** The latest table version at which the interval is known to be unchanged. */
     long validVersion;
     /** Includes rows whose value is NULL. 0 until a plan has used a chunk that was found on a worker. */
@@ -44,12 +51,20 @@ public final class Chunk {
     /** Returns the live holders: the primary worker first, then in the order in which they received the chunk. */
     List<Integer> getHolders(WorkerSet workers) {
         List<Integer> holders = new ArrayList<>(2);
-        bootIdsByHolder.forEach((workerId, bootId) -> {
-            if (workers.isLive(workerId) && workers.getStatus(workerId).bootId() == bootId) {
+        bootIdsByHolder.keySet().forEach(workerId -> {
+            if (workers.isLive(workerId) && isHeldBy(workers.getStatus(workerId))) {
                 holders.add(workerId.equals(primaryWorkerId) ? 0 : holders.size(), workerId);
             }
         });
         return holders;
+    }
+
+    boolean isHeldBy(WorkerStatus worker) {
+        return Objects.equals(bootIdsByHolder.get(worker.id()), worker.bootId());
+    }
+
+    void addHolder(WorkerStatus worker) {
+        bootIdsByHolder.put(worker.id(), worker.bootId());
     }
 
     long estimateBytes() {

@@ -7,7 +7,11 @@ import io.arimadb.rpc.scheduler.Scheduler;
 import java.util.Set;
 
 /** What the leader knows of the cluster. */
-public record ChunkCluster(Catalog catalog, Membership membership, ChunkClient client) {
+public record ChunkCluster(Catalog catalog, Membership membership, ChunkClient client, WorkerSpeeds speeds) {
+    public ChunkCluster(Catalog catalog, Membership membership, ChunkClient client) {
+        this(catalog, membership, client, new WorkerSpeeds());
+    }
+
     public Scheduler getScheduler() {
         return client.getScheduler();
     }

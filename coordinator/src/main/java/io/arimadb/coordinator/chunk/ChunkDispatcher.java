@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Runs jobs on the workers that hold their chunks, whatever fails. Thread-safe. */
-public final class ChunkDispatcher implements AutoCloseable {
+public final class ChunkDispatcher {
     private final ChunkCluster cluster;
     private final ChunkPlacement placement;
     private final int treeMergeWorkerCount;
@@ -53,7 +53,7 @@ public final class ChunkDispatcher implements AutoCloseable {
         ScheduledChunkJob scheduled = new ScheduledChunkJob(cluster, placement, context, job, treeMergeWorkerCount);
         return Futures.transform(
                 getScheduler().startJob(scheduled, context.getRetryPolicy()),
-                _ -> scheduled.getRetryCount(),
+                _ -> scheduled.finishJob(),
                 directExecutor());
     }
 
@@ -126,14 +126,8 @@ public final class ChunkDispatcher implements AutoCloseable {
                 directExecutor());
     }
 
-    /** Returns the id of a live worker that is known to hold {@code chunk}. */
+    /** Returns the id of a live worker that is known to hold {@code chunk}, and was not recently a straggler. */
     public Optional<Integer> findHolder(Chunk chunk) {
         return placement.findHolder(chunk, cluster.getWorkers());
-    }
-
-    /** Cancels the running builds. */
-    @Override
-    public void close() {
-        placement.cancelBuilds();
     }
 }

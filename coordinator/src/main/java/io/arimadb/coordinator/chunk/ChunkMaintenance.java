@@ -18,7 +18,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Background work on chunks: adopts those that an earlier driver built, makes second copies, and drops outdated ones. It
+ * Background work on chunks: adopts those that an earlier driver built, balances them between their replicas, and drops outdated ones. It
  * only saves time and memory, so a failed step is not repeated.
  */
 public final class ChunkMaintenance implements AutoCloseable {
@@ -27,7 +27,7 @@ public final class ChunkMaintenance implements AutoCloseable {
 
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
-    private final ChunkCopier copier;
+    private final ChunkBalancer balancer;
     private final GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
     private final Set<Integer> listedWorkerIds = new HashSet<>();
     private final ListMultimap<Integer, ChunkId> pendingDrops = ArrayListMultimap.create();
@@ -35,10 +35,10 @@ public final class ChunkMaintenance implements AutoCloseable {
     private volatile boolean isClosed;
 
     /** Starts the work, without blocking. */
-    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry) {
+    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges) {
         this.cluster = cluster;
         this.registry = registry;
-        this.copier = new ChunkCopier(cluster, registry);
+        this.balancer = new ChunkBalancer(cluster, registry, sortedRanges);
         this.firstInventory = cluster.getScheduler().startTimeout(adoptChunks(cluster.getWorkers()), INVENTORY_TIMEOUT);
         scheduleRound();
     }
@@ -73,7 +73,7 @@ public final class ChunkMaintenance implements AutoCloseable {
         WorkerSet workers = cluster.getWorkers();
         var _ = adoptChunks(workers);
         dropOutdatedChunks(workers);
-        copier.startCopies(workers);
+        balancer.runRound(workers);
     }
 
     private ListenableFuture<?> adoptChunks(WorkerSet workers) {
@@ -94,7 +94,7 @@ public final class ChunkMaintenance implements AutoCloseable {
 
     private ChunkInventory addHolder(WorkerStatus worker, ChunkInventory inventory) {
         inventory.getBuiltChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), true));
-        inventory.getCopiedChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), false));
+        inventory.getSpareChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), false));
         return inventory;
     }
 

@@ -1,35 +1,32 @@
 package io.arimadb.coordinator.chunk;
 
-import com.google.common.collect.ImmutableSet;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.proto.BuildChunksRequest;
-import io.arimadb.rpc.proto.BuildChunksResponse;
-import io.arimadb.rpc.proto.PlannedChunk;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.LoadedChunk;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the worker that processes each chunk, and has it build the chunk if it does not hold it. A build is shared by
- * all who need it, so concurrent searches on a cold series cause one redistribution. Thread-safe.
+ * Chooses the worker that processes each chunk, and which builds it if it does not hold it. The choice of a builder is
+ * remembered, so concurrent searches on a cold series share one build. Thread-safe.
  */
-@SuppressWarnings("UndefinedEquals") // Builds are compared by identity.
 final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
@@ -39,9 +36,18 @@ final class ChunkPlacement {
     /**
      * One worker's share of a job.
      *
-     * @param builds to be awaited before the chunks are processed
+     * @param absentChunks those that the worker is not known to hold
+     * @param sources the blocks of the absent chunks, if there are any
      */
-    record Assignment(int workerId, List<Integer> indexes, Set<ListenableFuture<?>> builds) {}
+    record Assignment(
+            WorkerStatus worker,
+            List<Integer> indexes,
+            Set<Chunk> absentChunks,
+            @Nullable BlockSources sources) {
+        Assignment withIndexes(List<Integer> newIndexes) {
+            return new Assignment(worker, newIndexes, absentChunks, sources);
+        }
+    }
 
     ChunkPlacement(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges) {
         this.cluster = cluster;
@@ -50,7 +56,7 @@ final class ChunkPlacement {
     }
 
     void prepareChunks(SeriesContext context, List<Chunk> chunks) {
-        List<Chunk> absent = listAbsentChunks(chunks, cluster.getWorkers());
+        List<Chunk> absent = listChunksWithoutHolder(chunks, cluster.getWorkers(), _ -> true);
         if (absent.size() > 1) {
             Set<Chunk> clustered = sortedRanges
                     .getLayout(context.getSnapshot(), cluster)
@@ -66,80 +72,87 @@ final class ChunkPlacement {
         }
     }
 
-    /** Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}. */
-    Collection<Assignment> assignChunks(
-            SeriesContext context, List<Chunk> chunks, List<Integer> indexes, WorkerSet workers) {
+    /**
+     * Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}.
+     *
+     * @param evictingWorkerIds workers that must be able to build a chunk even if they are listed as its holders
+     */
+    List<Assignment> assignChunks(
+            SeriesContext context,
+            List<Chunk> chunks,
+            List<Integer> indexes,
+            WorkerSet workers,
+            SetMultimap<Chunk, Integer> evictingWorkerIds) {
         if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
         List<Chunk> selected = Lists.transform(indexes, chunks::get);
-        Set<Chunk> preparedChunks = Set.of();
-        BlockSources sources = null;
-        Map<Chunk, List<Integer>> replicas = Map.of();
-        while (true) {
-            synchronized (registry) {
-                List<Chunk> absent = listAbsentChunks(selected, workers);
-                if (preparedChunks.containsAll(absent)) {
-                    int[] workerIds = chooseWorkers(selected, workers, replicas);
-                    if (sources != null) {
-                        startBuilds(context, sources, selected, workerIds, workers);
-                    }
-                    return createAssignments(selected, indexes, workerIds);
+        // A layout visits the whole manifest, so it is not used under the lock that every pass needs.
+        Supplier<BlockLayout> layout = Suppliers.memoize(() -> sortedRanges.getLayout(context.getSnapshot(), cluster));
+        List<Chunk> unheld = listChunksWithoutHolder(selected, workers, workers::isPreferred);
+        Map<Chunk, List<Integer>> replicas =
+                unheld.isEmpty() ? Map.of() : layout.get().findReplicas(unheld);
+        Map<Integer, Assignment> assignments = new LinkedHashMap<>();
+        synchronized (registry) {
+            unheld.forEach(chunk -> chunk.replicaIds = replicas.getOrDefault(chunk, List.of()));
+            int[] workerIds = chooseWorkers(selected, workers);
+            for (int i = 0; i < workerIds.length; i++) {
+                Chunk chunk = selected.get(i);
+                Assignment assignment = assignments.computeIfAbsent(
+                        workerIds[i],
+                        id -> new Assignment(workers.getStatus(id), new ArrayList<>(), new LinkedHashSet<>(), null));
+                assignment.indexes.add(indexes.get(i));
+                if (!chunk.isHeldBy(assignment.worker) || evictingWorkerIds.containsEntry(chunk, workerIds[i])) {
+                    assignment.absentChunks.add(chunk);
+                    recordBuilder(chunk, workerIds[i]);
                 }
-                preparedChunks = ImmutableSet.<Chunk>builder()
-                        .addAll(preparedChunks)
-                        .addAll(absent)
-                        .build();
             }
-            // This visits the whole manifest, so it must not hold the lock that every pass needs.
-            BlockLayout layout = sortedRanges.getLayout(context.getSnapshot(), cluster);
-            sources = new BlockSources(cluster, layout, getKeys(List.copyOf(preparedChunks)), workers);
-            replicas = layout.findReplicas(preparedChunks);
         }
+        List<Chunk> absent = assignments.values().stream()
+                .flatMap(assignment -> assignment.absentChunks.stream())
+                .toList();
+        BlockSources sources =
+                absent.isEmpty() ? null : new BlockSources(cluster, layout.get(), ChunkBuilds.getKeys(absent), workers);
+        return assignments.values().stream()
+                .map(assignment ->
+                        new Assignment(assignment.worker, assignment.indexes, assignment.absentChunks, sources))
+                .toList();
     }
 
-    private List<Chunk> listAbsentChunks(List<Chunk> chunks, WorkerSet workers) {
+    /** Returns whether {@code workers} can process the chunks without fetching their rows from others. */
+    boolean areAllLocal(List<Chunk> chunks, WorkerSet workers) {
         synchronized (registry) {
             return chunks.stream()
-                    .filter(chunk -> listCandidates(chunk, workers).isEmpty())
-                    .toList();
-        }
-    }
-
-    private static Collection<Assignment> createAssignments(
-            List<Chunk> chunks, List<Integer> indexes, int[] workerIds) {
-        Map<Integer, Assignment> assignments = new LinkedHashMap<>();
-        for (int i = 0; i < workerIds.length; i++) {
-            Assignment assignment = assignments.computeIfAbsent(
-                    workerIds[i], workerId -> new Assignment(workerId, new ArrayList<>(), new LinkedHashSet<>()));
-            assignment.indexes.add(indexes.get(i));
-            ListenableFuture<?> build = chunks.get(i).buildsByWorker.get(workerIds[i]);
-            if (build != null) {
-                assignment.builds.add(build);
-            }
-        }
-        return assignments.values();
-    }
-
-    /** Returns whether {@code workers} hold all the chunks, so that processing them there needs no build. */
-    boolean areAllHeld(List<Chunk> chunks, WorkerSet workers) {
-        synchronized (registry) {
-            return chunks.stream().noneMatch(chunk -> chunk.getHolders(workers).isEmpty());
+                    .allMatch(chunk -> !chunk.getHolders(workers).isEmpty()
+                            || chunk.replicaIds.stream().anyMatch(workers::isPreferred));
         }
     }
 
     Optional<Integer> findHolder(Chunk chunk, WorkerSet workers) {
         synchronized (registry) {
-            return chunk.getHolders(workers).stream().findFirst();
+            return chunk.getHolders(workers).stream()
+                    .filter(workers::isPreferred)
+                    .findFirst();
         }
     }
 
-    void cancelBuilds() {
-        List<ListenableFuture<?>> builds = new ArrayList<>();
+    /** Records the chunks that the worker of {@code assignment} has loaded. */
+    void addHolder(SeriesContext context, Assignment assignment, List<LoadedChunk> loadedChunks) {
+        Map<ChunkId, Chunk> chunksById = Maps.uniqueIndex(assignment.absentChunks, chunk -> chunk.id);
         synchronized (registry) {
-            registry.getChunks().forEach(chunk -> builds.addAll(chunk.buildsByWorker.values()));
+            for (LoadedChunk loaded : loadedChunks) {
+                Chunk chunk = chunksById.get(loaded.getId());
+                if (chunk == null) {
+                    continue; // The response is a duplicate of an earlier one.
+                }
+                chunk.addHolder(assignment.worker);
+                ChunkBuilds.countFetchedBytes(loaded.getFetchedByteCount());
+                if (loaded.hasFetchedByteCount() && chunk.bootIdsByHolder.size() == 1) {
+                    context.addBytesRedistributed(loaded.getFetchedByteCount());
+                    Metrics.counter("arimadb.chunk.built.rows").increment(chunk.storedRowCount);
+                }
+            }
         }
-        builds.forEach(build -> build.cancel(true));
     }
 
     void removeHolder(Chunk chunk, int workerId) {
@@ -148,135 +161,84 @@ final class ChunkPlacement {
         }
     }
 
-    /** Builds a clustered chunk on one of its {@code replicas}, and spreads other new ones in consecutive runs of equal row counts. */
-    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers, Map<Chunk, List<Integer>> replicas) {
-        int[] workerIds = new int[chunks.size()];
-        List<Integer> unplacedIndexes = new ArrayList<>();
-        long unplacedRowCount = 0;
-        for (int i = 0; i < workerIds.length; i++) {
-            Integer workerId = findWorker(chunks.get(i), workers, replicas.getOrDefault(chunks.get(i), List.of()), i);
-            if (workerId != null) {
-                workerIds[i] = workerId;
-            } else {
-                unplacedIndexes.add(i);
-                unplacedRowCount += chunks.get(i).storedRowCount;
-            }
+    private List<Chunk> listChunksWithoutHolder(List<Chunk> chunks, WorkerSet workers, Predicate<Integer> filter) {
+        synchronized (registry) {
+            return chunks.stream()
+                    .filter(chunk -> chunk.getHolders(workers).stream().noneMatch(filter))
+                    .distinct()
+                    .toList();
         }
-        List<Integer> targets = workers.getPlacementTargets();
-        int targetCount = Math.min(targets.size(), unplacedIndexes.size());
-        long placedRowCount = 0;
-        for (int index : unplacedIndexes) {
-            Chunk chunk = chunks.get(index);
-            int offset = (int) ((placedRowCount + chunk.storedRowCount / 2) * targetCount / unplacedRowCount);
-            workerIds[index] = targets.get((nextTargetIndex + offset) % targets.size());
-            placedRowCount += chunk.storedRowCount;
-            if (chunk.primaryWorkerId == null) {
-                chunk.primaryWorkerId = workerIds[index];
-            }
-        }
-        nextTargetIndex = (nextTargetIndex + targetCount) % targets.size();
-        return workerIds;
     }
 
-    /** Returns the live workers that hold the chunk or are building it. */
+    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
+        List<List<Integer>> candidates =
+                new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers)));
+        spreadChunks(chunks, candidates, workers.getPlacementTargets());
+        return RunSplitter.assignWorkers(
+                chunks, candidates, id -> cluster.speeds().getCapacity(workers.getStatus(id)));
+    }
+
+    /** Returns the workers that are equally good for the chunk, or none if any worker is. */
     private static List<Integer> listCandidates(Chunk chunk, WorkerSet workers) {
-        List<Integer> candidates = chunk.getHolders(workers);
-        for (int builderId : chunk.buildsByWorker.keySet()) {
-            if (workers.isLive(builderId)) {
-                candidates.add(builderId);
-            }
-        }
-        return candidates;
-    }
-
-    private static @Nullable Integer findWorker(Chunk chunk, WorkerSet workers, List<Integer> replicaIds, int index) {
-        List<Integer> candidates = listCandidates(chunk, workers);
-        for (int workerId : candidates) {
-            if (workers.isPreferred(workerId)) {
-                return workerId;
-            }
-        }
-        if (!candidates.isEmpty()) {
-            return candidates.getFirst();
-        }
+        List<Integer> holderIds = chunk.getHolders(workers);
         List<Integer> preferredIds =
-                replicaIds.stream().filter(workers::isPreferred).toList();
+                holderIds.stream().filter(workers::isPreferred).toList();
         if (!preferredIds.isEmpty()) {
-            chunk.primaryWorkerId = replicaIds.getFirst();
-            return preferredIds.get(workers.isPreferred(replicaIds.getFirst()) ? 0 : index % preferredIds.size());
+            // Until a new primary worker has built the chunk, it stays on the one that has had it longest.
+            return List.of(
+                    chunk.standbyWorkerId != null
+                                    && preferredIds.contains(chunk.standbyWorkerId)
+                                    && !isPreferred(chunk.primaryWorkerId, workers)
+                            ? chunk.standbyWorkerId
+                            : preferredIds.getFirst());
         }
-        return chunk.primaryWorkerId != null && workers.isPreferred(chunk.primaryWorkerId)
-                ? chunk.primaryWorkerId
-                : null;
-    }
-
-    private void startBuilds(
-            SeriesContext context, BlockSources sources, List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
-        // A job can have several items on one chunk.
-        Map<Integer, SequencedSet<Chunk>> absentByWorker = new LinkedHashMap<>();
-        for (int i = 0; i < workerIds.length; i++) {
-            Chunk chunk = chunks.get(i);
-            if (!chunk.getHolders(workers).contains(workerIds[i]) && !chunk.buildsByWorker.containsKey(workerIds[i])) {
-                absentByWorker
-                        .computeIfAbsent(workerIds[i], _ -> new LinkedHashSet<>())
-                        .add(chunk);
+        List<Integer> replicaIds =
+                chunk.replicaIds.stream().filter(workers::isPreferred).toList();
+        if (replicaIds.isEmpty() && !holderIds.isEmpty()) {
+            return holderIds.subList(0, 1);
+        }
+        if (!chunk.replicaIds.isEmpty()
+                && (chunk.primaryWorkerId == null || !chunk.replicaIds.contains(chunk.primaryWorkerId))) {
+            chunk.primaryWorkerId = chunk.replicaIds.getFirst();
+        }
+        for (Integer workerId : Arrays.asList(chunk.primaryWorkerId, chunk.standbyWorkerId)) {
+            if (workerId != null
+                    && workers.isPreferred(workerId)
+                    && (replicaIds.isEmpty() || replicaIds.contains(workerId))) {
+                return List.of(workerId);
             }
         }
-
-        absentByWorker.forEach((workerId, absent) -> {
-            ListenableFuture<?> build = startBuild(context, sources, workers.getStatus(workerId), List.copyOf(absent));
-            absent.forEach(chunk -> chunk.buildsByWorker.put(workerId, build));
-        });
+        return replicaIds;
     }
 
-    /** Returns a future that ends after the registry has the build's outcome. The caller holds the registry's lock. */
-    private ListenableFuture<?> startBuild(
-            SeriesContext context, BlockSources sources, WorkerStatus worker, List<Chunk> chunks) {
-        Executor executor = cluster.getScheduler().getExecutor();
-        ListenableFuture<BuildChunksResponse> call = Futures.submitAsync(
-                () -> {
-                    BlockSources.Selection selection = sources.selectForReader(worker.id(), getKeys(chunks));
-                    BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
-                            .setQueueKey(context.getQueueKey())
-                            .setWorkerId(worker.id())
-                            .addAllSources(selection.sources())
-                            .setTombstones(selection.tombstones());
-                    chunks.forEach(chunk -> request.addChunks(
-                            PlannedChunk.newBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount)));
-                    return cluster.client().startCall(worker.id(), stub -> stub.buildChunks(request.build()));
-                },
-                executor);
-        return Futures.whenAllComplete(call)
-                .callAsync(
-                        () -> {
-                            synchronized (registry) {
-                                chunks.forEach(chunk -> chunk.buildsByWorker.remove(worker.id()));
-                                if (call.state() == Future.State.SUCCESS) {
-                                    addHolder(context, worker, chunks, call.resultNow());
-                                }
-                            }
-                            return call;
-                        },
-                        executor);
+    private static boolean isPreferred(@Nullable Integer workerId, WorkerSet workers) {
+        return workerId != null && workers.isPreferred(workerId);
     }
 
-    private static void addHolder(
-            SeriesContext context, WorkerStatus worker, List<Chunk> chunks, BuildChunksResponse response) {
-        for (int i = 0; i < chunks.size(); i++) {
-            Map<Integer, Long> holders = chunks.get(i).bootIdsByHolder;
-            if (holders.isEmpty()) {
-                context.addBytesRedistributed(response.getFetchedByteCounts(i));
-                Metrics.counter("arimadb.chunk.built.rows").increment(chunks.get(i).storedRowCount);
-            }
-            holders.put(worker.id(), worker.bootId());
+    /** Gives the chunks without candidates to {@code targetIds}, in consecutive runs of equal row counts. */
+    private void spreadChunks(List<Chunk> chunks, List<List<Integer>> candidates, List<Integer> targetIds) {
+        int[] indexes = IntStream.range(0, chunks.size())
+                .filter(index -> candidates.get(index).isEmpty())
+                .toArray();
+        long totalRowCount = Arrays.stream(indexes)
+                .mapToLong(index -> chunks.get(index).storedRowCount)
+                .sum();
+        int targetCount = Math.min(targetIds.size(), indexes.length);
+        long placedRowCount = 0;
+        for (int index : indexes) {
+            int rowCount = chunks.get(index).storedRowCount;
+            int offset = (int) ((placedRowCount + rowCount / 2) * targetCount / totalRowCount);
+            candidates.set(index, List.of(targetIds.get((nextTargetIndex + offset) % targetIds.size())));
+            placedRowCount += rowCount;
         }
-        Metrics.counter("arimadb.redistribution.bytes")
-                .increment(response.getFetchedByteCountsList().stream()
-                        .mapToDouble(Long::doubleValue)
-                        .sum());
+        nextTargetIndex = (nextTargetIndex + targetCount) % targetIds.size();
     }
 
-    private static KeyRangeSet getKeys(List<Chunk> chunks) {
-        return new KeyRangeSet(Lists.transform(chunks, chunk -> chunk.interval));
+    private static void recordBuilder(Chunk chunk, int workerId) {
+        if (chunk.primaryWorkerId == null) {
+            chunk.primaryWorkerId = workerId;
+        } else if (chunk.primaryWorkerId != workerId) {
+            chunk.standbyWorkerId = workerId;
+        }
     }
 }

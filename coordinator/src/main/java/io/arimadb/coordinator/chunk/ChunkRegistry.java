@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * The chunks that exist, shared by all fits, analysts and table versions whose rows they match. An open series pays for
@@ -64,6 +65,7 @@ public final class ChunkRegistry implements AutoCloseable {
                     .orElseGet(() -> addChunk(position, createChunkId(position, snapshot.version())));
             chunk.storedRowCount = Math.toIntExact(interval.rowCount());
             chunk.useCount++;
+            chunk.isRecentlyAcquired = true;
             markAsUsed(chunk);
             acquired.add(chunk);
         }
@@ -114,7 +116,7 @@ public final class ChunkRegistry implements AutoCloseable {
             if (changes != null && changes.isUnchanged(chunk.interval, chunk.validVersion)) {
                 // The change log is bounded, so each chunk keeps up with it.
                 chunk.validVersion = Math.max(chunk.validVersion, changes.table.version());
-            } else if (chunk.useCount == 0 && chunk.buildsByWorker.isEmpty()) {
+            } else if (chunk.useCount == 0) {
                 outdated.add(chunk);
             }
         }
@@ -125,12 +127,20 @@ public final class ChunkRegistry implements AutoCloseable {
         return removed;
     }
 
+    /** Has all holders of {@code chunk} but the first drop it. */
+    synchronized void removeSecondCopies(Chunk chunk, WorkerSet workers) {
+        chunk.getHolders(workers).stream().skip(1).forEach(workerId -> {
+            chunk.bootIdsByHolder.remove(workerId);
+            removedIds.put(workerId, chunk.id);
+        });
+    }
+
     /** Returns a live view. The caller holds this registry's lock. */
     Collection<Chunk> getChunks() {
         return chunks.values();
     }
 
-    private Map<Long, TableSnapshot> getCurrentTables() {
+    Map<Long, TableSnapshot> getCurrentTables() {
         return Maps.uniqueIndex(catalog.getLocalState().getTables(), TableSnapshot::id);
     }
 
@@ -174,7 +184,11 @@ public final class ChunkRegistry implements AutoCloseable {
     private void removeChunk(Chunk chunk) {
         markAsUsed(chunk);
         chunks.remove(Position.of(chunk.id), chunk);
-        chunk.bootIdsByHolder.keySet().forEach(workerId -> removedIds.put(workerId, chunk.id));
+        // A worker may have built the chunk for a request that was canceled.
+        Stream.concat(chunk.bootIdsByHolder.keySet().stream(), Stream.of(chunk.primaryWorkerId, chunk.standbyWorkerId))
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(workerId -> removedIds.put(workerId, chunk.id));
     }
 
     private record Position(long tableId, int columnIndex, KeyRange interval) {

@@ -8,15 +8,20 @@ import java.time.Duration;
  * uniformly busy does not make itself busier.
  */
 final class HedgePolicy {
-    /** The further delay before a hedge that would have to build its chunks. */
-    static final long BUILD_ALLOWANCE_NANOS = Duration.ofMillis(300).toNanos();
+    /** The further delay before a hedge that would have to fetch its rows from other workers. */
+    static final long TRANSFER_ALLOWANCE_NANOS = Duration.ofMillis(300).toNanos();
 
-    private static final long MINIMUM_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MINIMUM_DELAY_NANOS = Duration.ofMillis(60).toNanos();
     private static final long UNCOMPARED_DELAY_NANOS = Duration.ofMillis(400).toNanos();
     private static final long UNCOMPARED_NANOS_PER_ROW = 50;
-    private static final long BUILD_NANOS_PER_ROW = 1000;
-    /** Above the factor of 2 by which healthy machines can differ. */
+    /** Allows for a block that is read from a slow disk. */
+    private static final long LOCAL_BUILD_NANOS_PER_ROW = 200;
+
+    private static final long REMOTE_BUILD_NANOS_PER_ROW = 1000;
+    /** Above the factor of 2.3 by which healthy machines can differ. */
     private static final double SLOWDOWN_FACTOR = 2.5;
+    /** Applies to the time that is expected from a worker's measured speed. */
+    private static final double MEASURED_SLOWDOWN_FACTOR = 1.5;
 
     private static final int MAX_DELAY_EXPONENT = 8;
 
@@ -25,30 +30,58 @@ final class HedgePolicy {
 
     private static final int WIDESPREAD_DELAY_FACTOR = 4;
 
-    private int completedCount;
-    private long completedNanos;
-    private long completedRows;
-    private boolean hasCompletedBuild;
+    private final Completions byRows = new Completions();
+    private final Completions bySpeed = new Completions();
+    private final Completions builds = new Completions();
 
-    record Work(long rowsPerCore, boolean includesBuild) {}
+    /** All rows are per core. Local rows are built from the worker's own blocks, and remote ones from its peers'. */
+    record Work(long rowsPerCore, long localBuildRows, long remoteBuildRows, WorkerSpeeds.Estimate speed) {
+        boolean includesBuild() {
+            return localBuildRows + remoteBuildRows > 0;
+        }
+
+        private long getMaxBuildNanos() {
+            return LOCAL_BUILD_NANOS_PER_ROW * localBuildRows + REMOTE_BUILD_NANOS_PER_ROW * remoteBuildRows;
+        }
+    }
+
+    /** Finished attempts, with their sizes in one unit. */
+    private static final class Completions {
+        int count;
+        double totalNanos;
+        double totalSize;
+
+        void addAttempt(double size, long elapsedNanos) {
+            count++;
+            totalNanos += elapsedNanos;
+            totalSize += size;
+        }
+
+        /** A small attempt is allowed the mean time, since part of it does not depend on the size. */
+        double estimateNanos(double size) {
+            return count == 0 ? 0 : totalNanos * Math.max(1.0 / count, size / (totalSize + 1));
+        }
+    }
 
     void recordCompletion(Work work, long elapsedNanos) {
-        completedCount++;
-        completedNanos += elapsedNanos;
-        completedRows += work.rowsPerCore;
-        hasCompletedBuild |= work.includesBuild;
+        if (work.includesBuild()) {
+            builds.addAttempt((double) work.getMaxBuildNanos(), elapsedNanos);
+        } else {
+            byRows.addAttempt((double) work.rowsPerCore, elapsedNanos);
+            bySpeed.addAttempt(work.rowsPerCore / work.speed.getSpeed(), elapsedNanos);
+        }
     }
 
     /** Returns the time after which an attempt is a straggler. */
     long getDelayNanos(Work work, JobState state) {
+        int completedCount = byRows.count + builds.count;
         double delayNanos = completedCount == 0
                 ? UNCOMPARED_DELAY_NANOS + UNCOMPARED_NANOS_PER_ROW * work.rowsPerCore
-                : MINIMUM_DELAY_NANOS
-                        + SLOWDOWN_FACTOR
-                                * completedNanos
-                                * Math.max(1.0 / completedCount, work.rowsPerCore / (completedRows + 1.0));
-        if (work.includesBuild && !hasCompletedBuild) {
-            delayNanos += BUILD_ALLOWANCE_NANOS + BUILD_NANOS_PER_ROW * work.rowsPerCore;
+                : MINIMUM_DELAY_NANOS + getProcessingDelayNanos(work);
+        if (work.includesBuild()) {
+            delayNanos += builds.count == 0
+                    ? TRANSFER_ALLOWANCE_NANOS + work.getMaxBuildNanos()
+                    : SLOWDOWN_FACTOR * builds.estimateNanos((double) work.getMaxBuildNanos());
         }
         if (completedCount == 0) {
             // Each round of hedges lengthens the delay, which bounds the work wasted on a task that is slow everywhere.
@@ -59,5 +92,18 @@ final class HedgePolicy {
                     * (completedCount == 0 ? WIDESPREAD_DELAY_FACTOR : 1);
         }
         return (long) delayNanos;
+    }
+
+    private double getProcessingDelayNanos(Work work) {
+        if (byRows.count == 0) {
+            // The time of an attempt with a build includes its processing.
+            return work.includesBuild() ? 0 : SLOWDOWN_FACTOR * builds.estimateNanos(0);
+        }
+        double delayNanos = SLOWDOWN_FACTOR * byRows.estimateNanos((double) work.rowsPerCore);
+        return work.speed.isReliable()
+                ? Math.min(
+                        delayNanos,
+                        MEASURED_SLOWDOWN_FACTOR * bySpeed.estimateNanos(work.rowsPerCore / work.speed.getSpeed()))
+                : delayNanos;
     }
 }

@@ -2,7 +2,9 @@ package io.arimadb.coordinator.chunk;
 
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.FluentFuture;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -14,8 +16,9 @@ import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
-import io.arimadb.rpc.scheduler.Scheduler;
 import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +34,10 @@ final class ScheduledChunkJob implements Job {
     private final List<Chunk> chunks;
     private final int treeMergeWorkerCount;
     private final HedgePolicy hedgePolicy = new HedgePolicy();
+    private final List<WorkerSpeeds.Sample> speedSamples = new ArrayList<>();
+    /** The workers that have reported a chunk as missing. Another job may list them as holders again before they evict it again. */
+    private final SetMultimap<Chunk, Integer> evictingWorkerIds = HashMultimap.create();
+
     private boolean hasNewFailure;
     private int retryCount;
 
@@ -48,8 +55,9 @@ final class ScheduledChunkJob implements Job {
         this.treeMergeWorkerCount = treeMergeWorkerCount;
     }
 
-    /** Returns the number of times that a chunk was retried or hedged. */
-    int getRetryCount() {
+    /** Records the workers' speeds, and returns the number of times that a chunk was retried or hedged. */
+    int finishJob() {
+        cluster.speeds().addSamples(speedSamples);
         return retryCount;
     }
 
@@ -68,12 +76,10 @@ final class ScheduledChunkJob implements Job {
         WorkerSet workers = selectWorkers(state);
         List<ChunkAttempt> attempts;
         try {
-            attempts = placement.assignChunks(context, chunks, indexes, workers).stream()
-                    .map(assignment -> new Assignment(
-                            assignment.workerId(), job.selectRunnable(assignment.indexes()), assignment.builds()))
+            attempts = placement.assignChunks(context, chunks, indexes, workers, evictingWorkerIds).stream()
+                    .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
                     .filter(assignment -> !assignment.indexes().isEmpty())
-                    .map(assignment -> new ChunkAttempt(
-                            assignment, workers.getStatus(assignment.workerId()).coreCount(), state))
+                    .map(assignment -> new ChunkAttempt(assignment, state))
                     .toList();
         } catch (ArimadbException e) {
             state.clearAvoidedWorkers();
@@ -116,24 +122,22 @@ final class ScheduledChunkJob implements Job {
         private final JobState state;
         private @Nullable RelayGroup relayGroup;
         private boolean isStraggler;
+        private long startNanos;
+        /** Only a pass takes a time that depends on the rows and on the worker's speed. */
+        private volatile boolean isPass;
 
         /** Creating the request may wait for other workers, which does not count against this one. */
         private volatile long preparationNanos = Long.MAX_VALUE;
 
-        ChunkAttempt(Assignment assignment, int coreCount, JobState state) {
+        ChunkAttempt(Assignment assignment, JobState state) {
             this.assignment = assignment;
             this.state = state;
-            long rowCount = assignment.indexes().stream()
-                    .mapToLong(index -> chunks.get(index).storedRowCount)
-                    .sum();
-            this.work = new HedgePolicy.Work(
-                    rowCount / Math.clamp(coreCount, 1, assignment.indexes().size()),
-                    !assignment.builds().isEmpty());
+            this.work = measureWork(assignment.indexes());
         }
 
         @Override
         public int getWorkerId() {
-            return assignment.workerId();
+            return assignment.worker().id();
         }
 
         @Override
@@ -144,14 +148,16 @@ final class ScheduledChunkJob implements Job {
         @Override
         public ListenableFuture<ProcessChunksResponse> startCall() {
             Clock clock = cluster.getScheduler().getClock();
-            long startNanos = clock.getNanos();
+            startNanos = clock.getNanos();
             // On the executor, the requests of a wide fan-out are built and serialized in parallel.
             Executor executor = cluster.getScheduler().getExecutor();
             return FluentFuture.from(Futures.submitAsync(() -> job.createRequest(assignment.indexes()), executor))
                     .transformAsync(
                             request -> {
                                 preparationNanos = clock.getNanos() - startNanos;
-                                return sendAfterBuilds(request.setQueueKey(context.getQueueKey())
+                                isPass = request.getTasksCount() > 0;
+                                addBuild(request);
+                                return routeRequest(request.setQueueKey(context.getQueueKey())
                                         .build());
                             },
                             directExecutor());
@@ -160,17 +166,23 @@ final class ScheduledChunkJob implements Job {
         @Override
         public void acceptResult(ProcessChunksResponse response, long elapsedNanos) {
             job.acceptResponse(getWorkerId(), response);
+            placement.addHolder(context, assignment, response.getLoadedChunksList());
             // A duplicate of another pass's reply can name any index.
-            response.getMissingIndexesList().stream()
-                    .filter(assignment.indexes()::contains)
-                    .forEach(index -> placement.removeHolder(chunks.get(index), getWorkerId()));
+            for (int index : response.getMissingIndexesList()) {
+                if (Collections.binarySearch(assignment.indexes(), index) >= 0) {
+                    placement.removeHolder(chunks.get(index), getWorkerId());
+                    evictingWorkerIds.put(chunks.get(index), getWorkerId());
+                }
+            }
             if (response.getMissingIndexesCount() > 0) {
                 countRetries();
             }
-            if (!isStraggler
-                    && !response.getIsCached()
-                    && assignment.indexes().stream().anyMatch(job::isDone)) {
-                hedgePolicy.recordCompletion(work, elapsedNanos);
+            List<Integer> doneIndexes =
+                    assignment.indexes().stream().filter(job::isDone).toList();
+            if (!isStraggler && !response.getIsCached() && !doneIndexes.isEmpty()) {
+                HedgePolicy.Work doneWork = measureWork(doneIndexes);
+                hedgePolicy.recordCompletion(doneWork, elapsedNanos);
+                addSpeedSample(doneWork, elapsedNanos);
             }
         }
 
@@ -185,6 +197,8 @@ final class ScheduledChunkJob implements Job {
             Metrics.counter("arimadb.chunk.hedges").increment();
             countRetries();
             isStraggler = true;
+            // The attempt may never end, and has taken at least this long.
+            addSpeedSample(work, cluster.getScheduler().getClock().getNanos() - startNanos);
         }
 
         @Override
@@ -206,23 +220,59 @@ final class ScheduledChunkJob implements Job {
                         ? delayNanos + HedgePolicy.WIDESPREAD_DELAY_NANOS
                         : NO_HEDGE;
             }
-            return placement.areAllHeld(Lists.transform(assignment.indexes(), chunks::get), others)
+            return placement.areAllLocal(Lists.transform(assignment.indexes(), chunks::get), others)
                     ? delayNanos
-                    : delayNanos + HedgePolicy.BUILD_ALLOWANCE_NANOS;
+                    : delayNanos + HedgePolicy.TRANSFER_ALLOWANCE_NANOS;
         }
 
-        private ListenableFuture<ProcessChunksResponse> sendAfterBuilds(ProcessChunksRequest request) {
-            if (relayGroup != null) {
-                return Futures.transformAsync(
-                        relayGroup.addRequest(getWorkerId(), request),
-                        relayed -> relayed.map(Futures::immediateFuture).orElseGet(() -> sendRequest(request)),
-                        directExecutor());
+        private HedgePolicy.Work measureWork(List<Integer> indexes) {
+            long rowCount = 0;
+            long localBuildRowCount = 0;
+            long remoteBuildRowCount = 0;
+            for (int index : indexes) {
+                Chunk chunk = chunks.get(index);
+                rowCount += chunk.storedRowCount;
+                if (assignment.absentChunks().contains(chunk)) {
+                    if (chunk.replicaIds.contains(getWorkerId())) {
+                        localBuildRowCount += chunk.storedRowCount;
+                    } else {
+                        remoteBuildRowCount += chunk.storedRowCount;
+                    }
+                }
             }
-            // Other jobs may wait for the same builds.
-            return Futures.transformAsync(
-                    Futures.nonCancellationPropagating(Scheduler.collectResults(assignment.builds())),
-                    _ -> sendRequest(request),
-                    directExecutor());
+            int coreCount = Math.clamp(assignment.worker().coreCount(), 1, indexes.size());
+            return new HedgePolicy.Work(
+                    rowCount / coreCount,
+                    Math.ceilDiv(localBuildRowCount, coreCount),
+                    Math.ceilDiv(remoteBuildRowCount, coreCount),
+                    cluster.speeds().getEstimate(getWorkerId()));
+        }
+
+        private void addSpeedSample(HedgePolicy.Work doneWork, long elapsedNanos) {
+            if (isPass && !work.includesBuild()) {
+                speedSamples.add(new WorkerSpeeds.Sample(
+                        getWorkerId(), doneWork.rowsPerCore(), elapsedNanos - preparationNanos));
+            }
+        }
+
+        private void addBuild(ProcessChunksRequest.Builder request) {
+            BlockSources sources = assignment.sources();
+            if (sources != null && work.includesBuild()) {
+                List<Chunk> absent = request.getItemsList().stream()
+                        .map(item -> chunks.get(item.getIndex()))
+                        .filter(assignment.absentChunks()::contains)
+                        .toList();
+                request.setBuild(ChunkBuilds.createRequest(sources, context.getQueueKey(), getWorkerId(), absent));
+            }
+        }
+
+        private ListenableFuture<ProcessChunksResponse> routeRequest(ProcessChunksRequest request) {
+            return relayGroup == null
+                    ? sendRequest(request)
+                    : Futures.transformAsync(
+                            relayGroup.addRequest(getWorkerId(), request),
+                            relayed -> relayed.map(Futures::immediateFuture).orElseGet(() -> sendRequest(request)),
+                            directExecutor());
         }
 
         private ListenableFuture<ProcessChunksResponse> sendRequest(ProcessChunksRequest request) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The workers that can take work at one moment. */
 public final class WorkerSet {
@@ -38,6 +39,11 @@ public final class WorkerSet {
 
     boolean isLive(int workerId) {
         return liveWorkers.containsKey(workerId);
+    }
+
+    /** Returns whether the worker is live and not draining. */
+    boolean isAvailable(@Nullable Integer workerId) {
+        return workerId != null && isLive(workerId) && !getStatus(workerId).draining();
     }
 
     /** Returns whether the worker is live, not draining, and was not recently a straggler. */

@@ -52,7 +52,7 @@ public final class SeriesProvider implements SeriesSource {
         registry = new ChunkRegistry(cluster.catalog(), budget);
         dispatcher = new ChunkDispatcher(cluster, registry, sortedRanges);
 
-        maintenance = new ChunkMaintenance(cluster, registry);
+        maintenance = new ChunkMaintenance(cluster, registry, sortedRanges);
     }
 
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
@@ -70,7 +70,7 @@ public final class SeriesProvider implements SeriesSource {
     @Override
     public void close() {
         maintenance.close();
-        dispatcher.close();
+
         registry.close();
         statistics.close();
     }
@@ -85,7 +85,7 @@ public final class SeriesProvider implements SeriesSource {
                 rowCount, intervals.size(), () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
         memory.holdChunks(intervals.size());
         Collection<WorkerStatus> workers =
-                cluster.getScheduler().callWithRetries(context.getRetryPolicy(), () -> findCapacity(rowCount));
+                cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);
         maintenance.awaitInventory();
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
         Runnable closeAction = sortedRanges.openSeries();
@@ -145,18 +145,10 @@ public final class SeriesProvider implements SeriesSource {
         return intervals;
     }
 
-    /** Returns the live workers if their memory and disks can hold a series. */
-    private Collection<WorkerStatus> findCapacity(long rowCount) {
+    private Collection<WorkerStatus> getLiveWorkers() {
         Collection<WorkerStatus> workers = cluster.getWorkers().getLiveWorkers();
-        long capacityBytes = workers.stream()
-                .mapToLong(
-                        worker -> worker.getMemoryBudgetBytes() + ChunkLimits.getSpillBudget(worker.getFreeDiskBytes()))
-                .sum();
-        if (rowCount * Double.BYTES > capacityBytes) {
-            throw new ArimadbException(
-                    ErrorCode.INSUFFICIENT_RESOURCES,
-                    "the series needs %s bytes, and the %s live workers have capacity for %s in memory and on disk"
-                            .formatted(rowCount * Double.BYTES, workers.size(), capacityBytes));
+        if (workers.isEmpty()) {
+            throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "the cluster has 0 live workers");
         }
         return workers;
     }

@@ -14,9 +14,8 @@ import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkItem;
-import io.arimadb.rpc.proto.CopyChunksRequest;
-import io.arimadb.rpc.proto.CopyChunksResponse;
 import io.arimadb.rpc.proto.DropChunksRequest;
+import io.arimadb.rpc.proto.LoadedChunk;
 import io.arimadb.rpc.proto.MergeNodeMessage;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
@@ -29,6 +28,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One worker's chunks, as chunks.proto specifies them. All rows of a chunk have the same value. */
@@ -39,10 +40,19 @@ final class SimulatedChunkService {
 
     private final SimulatedCluster cluster;
     private final SimulatedExchange exchange;
-    private final Map<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
+    /** The most chunks that the worker's memory holds between requests. */
+    int chunkCapacity = Integer.MAX_VALUE;
+    /** As when other series fill the memory, which a pass may evict and a spare chunk may not. */
+    boolean refusesSpareChunks;
+
+    long builtChunkCount;
+
+    /** In order of eviction. */
+    private final SequencedMap<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
+
     private ProcessChunksResponse previousPassResponse;
 
-    private record StoredChunk(double value, boolean isCopy) {}
+    private record StoredChunk(double value, boolean isSpare) {}
 
     SimulatedChunkService(SimulatedCluster cluster, SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -64,18 +74,23 @@ final class SimulatedChunkService {
         partialSums.evictSums();
     }
 
-    BuildChunksResponse buildChunks(BuildChunksRequest request) {
-        cluster.loop.check(
-                request.getChunksList().stream().distinct().count() == request.getChunksCount(),
-                "progress",
-                "a build request lists a chunk twice");
+    BuildChunksResponse buildSpareChunks(BuildChunksRequest request) {
+        if (refusesSpareChunks || request.getChunksCount() > chunkCapacity - chunksById.size()) {
+            throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "no memory for spare chunks");
+        }
         BuildChunksResponse.Builder response = BuildChunksResponse.newBuilder();
         for (PlannedChunk chunk : request.getChunksList()) {
-            double value = exchange.fetchChunk(request, chunk).sumValues();
-            chunksById.putIfAbsent(chunk.getId(), new StoredChunk(value, false));
-            response.addFetchedByteCounts(1);
+            response.addFetchedByteCounts(loadChunk(request, chunk).getFetchedByteCount());
         }
         return response.build();
+    }
+
+    /** Returns the chunks that {@code request} would build. */
+    List<PlannedChunk> listAbsentChunks(BuildChunksRequest request) {
+        return request.getChunksList().stream()
+                .filter(chunk -> !chunksById.containsKey(chunk.getId()))
+                .limit(chunkCapacity)
+                .toList();
     }
 
     /** A pass is sometimes answered by a duplicate of the previous pass's reply. */
@@ -111,26 +126,10 @@ final class SimulatedChunkService {
         return hasDuplicates ? List.of(batch.build(), batch.build()) : List.of(batch.build());
     }
 
-    CopyChunksResponse copyChunks(CopyChunksRequest request) {
-        SimulatedWorker source = cluster.getWorker(request.getSourceWorkerId());
-        if (!source.isRunning()) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "worker " + source.id + " does not answer");
-        }
-        CopyChunksResponse.Builder response = CopyChunksResponse.newBuilder();
-        for (ChunkId id : request.getIdsList()) {
-            StoredChunk chunk = source.chunks.chunksById.get(id);
-            if (chunk != null) {
-                chunksById.putIfAbsent(id, new StoredChunk(chunk.value, true));
-            }
-            response.addCopied(chunk != null);
-        }
-        return response.build();
-    }
-
     ChunkInventory listChunks() {
         ChunkInventory.Builder inventory = ChunkInventory.newBuilder();
         chunksById.forEach((id, chunk) -> {
-            var _ = chunk.isCopy ? inventory.addCopiedChunks(id) : inventory.addBuiltChunks(id);
+            var _ = chunk.isSpare ? inventory.addSpareChunks(id) : inventory.addBuiltChunks(id);
         });
         return inventory.build();
     }
@@ -151,9 +150,51 @@ final class SimulatedChunkService {
         }
     }
 
+    private LoadedChunk loadChunk(BuildChunksRequest request, PlannedChunk chunk) {
+        LoadedChunk.Builder loaded = LoadedChunk.newBuilder().setId(chunk.getId());
+        if (!chunksById.containsKey(chunk.getId())) {
+            chunksById.putFirst(
+                    chunk.getId(),
+                    new StoredChunk(exchange.fetchChunk(request, chunk).sumValues(), true));
+            builtChunkCount++;
+            loaded.setFetchedByteCount(1);
+        }
+        return loaded.build();
+    }
+
+    /** Builds and processes as many items as memory holds. */
     private ProcessChunksResponse computeResponse(ProcessChunksRequest request) {
+        List<PlannedChunk> planned = request.getBuild().getChunksList();
+        cluster.loop.check(
+                planned.stream().distinct().count() == planned.size(),
+                "progress",
+                "a build request lists a chunk twice");
+        List<ChunkItem> window = request.getItemsList().stream()
+                .limit(planned.isEmpty() ? Integer.MAX_VALUE : chunkCapacity)
+                .toList();
+        List<ChunkId> ids = window.stream().map(item -> item.getView().getId()).toList();
         ProcessChunksResponse.Builder response =
                 ProcessChunksResponse.newBuilder().setPassId(request.getPassId());
+        Set<ChunkId> idSet = Set.copyOf(ids);
+        planned.stream()
+                .filter(chunk -> idSet.contains(chunk.getId()))
+                .forEach(chunk -> response.addLoadedChunks(loadChunk(request.getBuild(), chunk)));
+        cluster.recordSituation(Situation.CHUNKS_EXCEED_MEMORY, window.size() < request.getItemsCount());
+        cluster.recordSituation(
+                Situation.SPARE_CHUNK_USED,
+                planned.isEmpty()
+                        && ids.stream().map(chunksById::get).anyMatch(chunk -> chunk != null && chunk.isSpare));
+        ids.stream()
+                .filter(chunksById::containsKey)
+                .forEach(id -> chunksById.putLast(id, new StoredChunk(chunksById.get(id).value, false)));
+        processItems(request.toBuilder().clearItems().addAllItems(window).build(), response);
+        while (chunksById.size() > chunkCapacity) {
+            chunksById.pollFirstEntry();
+        }
+        return response.build();
+    }
+
+    private void processItems(ProcessChunksRequest request, ProcessChunksResponse.Builder response) {
         MergeTree tree = new MergeTree();
         Map<Integer, MergeNode> nodesByIndex = new HashMap<>();
         Consumer<MergeNode> nodeSink = request.getPartialSumsCount() == 0
@@ -184,7 +225,6 @@ final class SimulatedChunkService {
         }
         partialSums.storeSums(request, nodesByIndex, response);
         tree.getNodes().forEach(node -> response.addNodes(node.toMessage()));
-        return response.build();
     }
 
     /** Returns nothing if the chunk takes the state of one in this request that did not run. */

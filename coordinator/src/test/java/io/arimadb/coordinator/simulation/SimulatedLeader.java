@@ -39,7 +39,7 @@ final class SimulatedLeader {
         BlockPlacement placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
         maintenance = new Maintenance(cluster.catalog, cluster, cluster.directory, placement, List::of);
         dispatcher = new ChunkDispatcher(chunkCluster, registry, maintenance.getSortedRanges(), treeMergeWorkerCount);
-        chunkMaintenance = new ChunkMaintenance(chunkCluster, registry);
+        chunkMaintenance = new ChunkMaintenance(chunkCluster, registry, maintenance.getSortedRanges());
     }
 
     void startBlockMaintenance() {
@@ -54,7 +54,6 @@ final class SimulatedLeader {
     void depose() {
         isDeposed = true;
         chunkMaintenance.close();
-        dispatcher.close();
     }
 
     private void runRound(BooleanSupplier round) {

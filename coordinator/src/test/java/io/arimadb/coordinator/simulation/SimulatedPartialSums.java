@@ -65,8 +65,9 @@ final class SimulatedPartialSums {
                     .limit(sum.getItemCount())
                     .map(ChunkItem::getIndex)
                     .toList();
+            boolean exceedsMemory = position == 0 && indexes.size() < sum.getItemCount();
             position += sum.getItemCount();
-            if (cluster.drawDuplication()) {
+            if (exceedsMemory || cluster.drawDuplication()) {
                 response.addFailedSumIds(sum.getId());
             } else if (indexes.size() == sum.getItemCount()
                     && nodesByIndex.keySet().containsAll(indexes)) {

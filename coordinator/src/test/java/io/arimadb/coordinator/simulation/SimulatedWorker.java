@@ -9,7 +9,6 @@ import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CopyBlockRequest;
-import io.arimadb.rpc.proto.CopyChunksRequest;
 import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
@@ -39,6 +38,8 @@ final class SimulatedWorker {
     final SimulatedChunkService chunks;
     /** Multiplies the time of each call. */
     double slowdownFactor = 1;
+
+    long passNanosPerChunk = PASS_NANOS_PER_CHUNK;
 
     private final SimulatedCluster cluster;
     private final SimulatedExchange exchange;
@@ -159,10 +160,10 @@ final class SimulatedWorker {
         return switch (message) {
             case ProcessChunksRequest request -> chunks.processChunks(request);
             case ReduceSumsResponse response -> response;
-            case BuildChunksRequest request -> chunks.buildChunks(request);
+            case BuildChunksRequest request -> chunks.buildSpareChunks(request);
             case CountKeysRequest request -> exchange.countKeys(request);
             case SortRangesRequest request -> exchange.sortRanges(request);
-            case CopyChunksRequest request -> chunks.copyChunks(request);
+
             case ListChunksRequest _ -> chunks.listChunks();
             case DropChunksRequest request -> chunks.dropChunks(request);
             case BlockData request -> blocks.writeBlock(request);
@@ -174,12 +175,21 @@ final class SimulatedWorker {
         };
     }
 
-    private static long estimateNanos(Object message) {
+    /** A build is a tenth as long if the worker reads its own blocks. */
+    private long estimateBuildNanos(BuildChunksRequest request) {
+        boolean isLocal = request.getSourcesList().stream().allMatch(source -> source.getWorkerIds(0) == id);
+        return BUILD_NANOS_PER_CHUNK
+                / (isLocal ? 10 : 1)
+                * chunks.listAbsentChunks(request).size();
+    }
+
+    private long estimateNanos(Object message) {
         return CALL_NANOS
                 + switch (message) {
                     case ProcessChunksRequest request ->
-                        request.getTasksCount() == 0 ? 0 : PASS_NANOS_PER_CHUNK * request.getItemsCount();
-                    case BuildChunksRequest request -> BUILD_NANOS_PER_CHUNK * request.getChunksCount();
+                        estimateBuildNanos(request.getBuild())
+                                + (request.getTasksCount() == 0 ? 0 : passNanosPerChunk * request.getItemsCount());
+                    case BuildChunksRequest request -> estimateBuildNanos(request);
                     case SortRangesRequest request -> 2 * BUILD_NANOS_PER_CHUNK * request.getRangesCount();
                     default -> PASS_NANOS_PER_CHUNK;
                 };

@@ -62,6 +62,15 @@ final class Simulation {
                 random.nextLong(-1000, 1000));
         checker = new StorageChecker(cluster, table);
         areDisksSmall = seed % 8 == 5;
+        for (SimulatedWorker worker : cluster.workers) {
+            // Passes of this length are measured, and the workers' speeds then move chunks.
+            if (seed % 3 == 1) {
+                worker.passNanosPerChunk = random.nextLong(10_000_000, 40_000_000);
+            }
+            if (seed % 7 == 5) {
+                worker.chunks.chunkCapacity = random.nextInt(1, 4);
+            }
+        }
         faultPeriod = seed % 4 == 2 ? LONG_FAULT_PERIOD : SHORT_FAULT_PERIOD;
         treeMergeWorkerCount = random.nextInt(3) == 0 ? 2 : Integer.MAX_VALUE;
     }

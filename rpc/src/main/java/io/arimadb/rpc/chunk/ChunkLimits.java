@@ -11,12 +11,5 @@ public final class ChunkLimits {
      */
     public static final int TARGET_MESSAGE_BYTES = 16 << 20;
 
-    private static final double SPILL_SHARE = 0.6;
-
     private ChunkLimits() {}
-
-    /** Returns how much of the space left by blocks evicted chunks may take. The rest stays free for new blocks. */
-    public static long getSpillBudget(long freeDiskBytes) {
-        return (long) (SPILL_SHARE * Math.max(0, freeDiskBytes));
-    }
 }

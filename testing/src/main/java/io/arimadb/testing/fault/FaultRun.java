@@ -124,7 +124,8 @@ public final class FaultRun {
                 return javaOptions;
             }
 
-            // With an odd seed, the chunks exceed the workers' memory budgets, so that faults also hit spill files.
+            // With an odd seed, the chunks exceed the workers' memory budgets, so that faults also hit the rebuilding
+            // of evicted chunks.
             @Override
             public List<String> getCommandOptions(NodeSpec node) {
                 return node.role() == Role.WORKER && options.seed() % 2 != 0

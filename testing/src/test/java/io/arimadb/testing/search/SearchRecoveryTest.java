@@ -69,8 +69,10 @@ class SearchRecoveryTest {
                 var session = new SearchSession(cluster.connect(), "series")) {
             session.loadShuffled(READINGS, 3);
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+            // The second search finds most chunks evicted.
+            assertThat(runSearch(session)).isEqualTo(expectedEstimates);
             assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0/chunks"))
-                    .isNotEmptyDirectory();
+                    .doesNotExist();
 
             cluster.getWorkers().getFirst().kill();
             assertThat(session.runSearch("(1,1,1)").getFirst().error()).contains("timed out", "0 live workers");

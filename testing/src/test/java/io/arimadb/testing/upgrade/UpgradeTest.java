@@ -57,6 +57,8 @@ class UpgradeTest {
     private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
         assertStoredData(cluster);
         assertUsers(cluster);
+        assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0"))
+                .isDirectoryNotContaining("glob:**/chunks");
 
         // Migrated files must open again.
         cluster.getCoordinators().forEach(ProcessNode::kill);

@@ -1,7 +1,6 @@
 package io.arimadb.worker.chunk;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.arimadb.model.readings.BreakShift;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GapSampler;
@@ -15,7 +14,6 @@ import io.arimadb.model.series.ChunkValues;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkDescription;
-import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.GridPlacement;
 import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.GridSorter.FullGrid;
@@ -74,13 +72,6 @@ final class ChunkContents implements AutoCloseable {
         return contents;
     }
 
-    static ChunkContents fromImage(MemoryPool pool, ChunkImage image) {
-        ChunkContents contents =
-                new ChunkContents(pool, image.getContents().size(), image.getRowCount(), image.getDescription());
-        image.getContents().copyTo(contents.memory.asByteBuffer());
-        return contents;
-    }
-
     /** Returns the rows that a fit sees of this whole chunk. They depend on nothing but it and {@code options}. */
     ChunkContents deriveView(MemoryPool pool, RowSelection options) {
         ReadingStatistics statistics = ChunkMessages.toStatistics(description);
@@ -118,14 +109,6 @@ final class ChunkContents implements AutoCloseable {
     List<Integer> findBreakEnds(GridPlacement placement) {
         return Ints.asList(BreakShift.findBreakEnds(
                 toReadings(), GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement)));
-    }
-
-    ChunkImage toImage() {
-        return ChunkImage.newBuilder()
-                .setRowCount(values.getRowCount())
-                .setDescription(description)
-                .setContents(ByteString.copyFrom(memory.asByteBuffer()))
-                .build();
     }
 
     ChunkValues getValues() {

@@ -11,12 +11,8 @@ import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
-import io.arimadb.rpc.proto.ChunkId;
-import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
-import io.arimadb.rpc.proto.CopyChunksRequest;
-import io.arimadb.rpc.proto.CopyChunksResponse;
 import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.CountKeysResponse;
 import io.arimadb.rpc.proto.DropChunksRequest;
@@ -38,7 +34,6 @@ import java.util.function.Function;
 
 /** The worker's side of {@code chunks.proto}. */
 public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
-    private static final Object BACKGROUND_QUEUE = new Object();
 
     private final MemoryBudget budget;
     private final BudgetedCache statistics;
@@ -49,7 +44,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BlockWriter blockWriter;
     private final BlockSliceReader sliceReader;
     private final RowFetcher fetcher;
-    private final ChunkBuilder builder;
+    private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
 
     public ChunkService(
@@ -69,7 +64,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);
         RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget);
-        this.builder = new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange));
+        this.loader = new ChunkLoader(
+                store, new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange))::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
     }
 
@@ -100,7 +96,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void buildChunks(BuildChunksRequest request, StreamObserver<BuildChunksResponse> observer) {
-        RpcCalls.respondInterruptibly(observer, () -> builder.buildChunks(request));
+        RpcCalls.respondInterruptibly(observer, () -> loader.buildSpareChunks(request));
     }
 
     @Override
@@ -109,7 +105,10 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(
                     observer,
-                    () -> partialSums.findResponse(request).orElseGet(() -> computeResponse(request, reservation)));
+                    () -> partialSums
+                            .findResponse(request)
+                            .orElseGet(() ->
+                                    loader.processWindow(request, window -> computeResponse(window, reservation))));
         }
     }
 
@@ -118,32 +117,6 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(observer, () -> partialSums.reduceSums(peers, request, reservation));
         }
-    }
-
-    @Override
-    public void copyChunks(CopyChunksRequest request, StreamObserver<CopyChunksResponse> observer) {
-        RpcCalls.respondInterruptibly(observer, () -> {
-            CopyChunksResponse.Builder response = CopyChunksResponse.newBuilder();
-            for (ChunkId id : request.getIdsList()) {
-                ChunkImage image = peers.call(request.getSourceWorkerId(), stub -> stub.exportChunk(id));
-                response.addCopied(image.hasDescription()
-                        && executor.call(BACKGROUND_QUEUE, () -> {
-                            store.addCopy(id, image);
-                            return true;
-                        }));
-            }
-            return response.build();
-        });
-    }
-
-    @Override
-    public void exportChunk(ChunkId id, StreamObserver<ChunkImage> observer) {
-        RpcCalls.respondInterruptibly(
-                observer,
-                () -> executor.call(
-                                BACKGROUND_QUEUE,
-                                () -> store.readChunk(ChunkStore.toWholeView(id), ChunkContents::toImage))
-                        .orElse(ChunkImage.getDefaultInstance()));
     }
 
     @Override

@@ -1,69 +1,168 @@
 package io.arimadb.worker.chunk;
 
-import com.google.common.util.concurrent.Striped;
-import io.arimadb.common.BackgroundLoop;
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.common.GuardedTask;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.proto.ChunkId;
-import io.arimadb.rpc.proto.ChunkImage;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.storage.GridSorter.FullGrid;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's cache of chunks and of the views derived from them. Over budget, the least recently used move to disk and
- * are then discarded. Thread-safe; callers must not be interrupted, since it reads and writes files.
+ * A worker's cache of chunks and of the views derived from them. Over budget, it evicts the <i>spare</i> chunks, which no
+ * request has used, and then the least recently used. Thread-safe.
  */
 public final class ChunkStore implements AutoCloseable {
     private static final Duration IDLE_DELAY = Duration.ofSeconds(1);
 
-    private final List<ChunkSegment> segments;
-    private final Map<ChunkView, StoredChunk> chunks = new ConcurrentHashMap<>();
-    private final Striped<Lock> derivationLocks = Striped.lazyWeakLock(1 << 16);
-    private final MemoryPool pool;
-    private volatile long lastUseNanos = System.nanoTime();
-    private final BackgroundLoop diskBudgetLoop;
+    /** A request whose chunks exceed the budget replaces this part of it at a time. */
+    private static final int WINDOW_DIVISOR = 8;
 
-    public ChunkStore(List<ChunkSegment> segments) {
-        this.segments = List.copyOf(segments);
-        this.pool = new MemoryPool(
-                segments.stream().mapToLong(ChunkSegment::getMemoryBudgetBytes).sum());
-        // Gives disk space back as blocks grow.
-        diskBudgetLoop = BackgroundLoop.startVirtual(
-                "disk budget", Duration.ofSeconds(1), () -> segments.forEach(segment -> freeDiskSpace(segment, 0)));
+    private static final double MAX_SPARE_FILL_FRACTION = 0.95;
+
+    private final long budgetBytes;
+    private final MemoryPool pool;
+    /** In order of eviction. */
+    private final SequencedMap<ChunkView, Entry> entries = new LinkedHashMap<>();
+
+    private final Map<ChunkView, Pin> pins = new HashMap<>();
+    private long pinnedBytes;
+    private volatile long usedBytes;
+    private volatile long lastUseNanos = System.nanoTime();
+
+    private static final class Entry {
+        final ChunkContents contents;
+        boolean isSpare = true;
+        /** The store's reference, and one for each reader. */
+        int referenceCount = 1;
+
+        Entry(ChunkContents contents) {
+            this.contents = contents;
+        }
+    }
+
+    /** {@code byteCount} is an estimate if the view was absent when it was first pinned. */
+    private static final class Pin {
+        final long byteCount;
+        int windowCount;
+
+        Pin(long byteCount) {
+            this.byteCount = byteCount;
+        }
+    }
+
+    /** A prefix of a request's views. Until it is closed, they are not evicted, even those that are added meanwhile. */
+    final class Window implements AutoCloseable {
+        private final List<ChunkView> pinnedViews = new ArrayList<>();
+        private int length;
+
+        int getLength() {
+            return length;
+        }
+
+        private void pinView(ChunkView view, long byteCount) {
+            if (pins.computeIfAbsent(view, _ -> new Pin(byteCount)).windowCount++ == 0) {
+                pinnedBytes += byteCount;
+            }
+            pinnedViews.add(view);
+        }
+
+        @Override
+        public void close() {
+            synchronized (ChunkStore.this) {
+                for (ChunkView view : pinnedViews) {
+                    Pin pin = requireNonNull(pins.get(view));
+                    if (--pin.windowCount == 0) {
+                        pins.remove(view);
+                        pinnedBytes -= pin.byteCount;
+                    }
+                }
+                enforceBudget();
+            }
+        }
+    }
+
+    public ChunkStore(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+        this.pool = new MemoryPool(budgetBytes);
     }
 
     static ChunkView toWholeView(ChunkId id) {
         return ChunkView.newBuilder().setId(id).build();
     }
 
+    public long getBudgetBytes() {
+        return budgetBytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes;
+    }
+
     void addChunk(ChunkId id, Readings readings) {
-        ChunkContents contents = ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR));
-        enforceMemoryBudget(insertChunk(toWholeView(id), contents, false));
+        addEntry(toWholeView(id), ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR)));
     }
 
     void addChunk(ChunkId id, FullGrid grid) {
-        enforceMemoryBudget(insertChunk(toWholeView(id), ChunkContents.fromGrid(pool, grid), false));
+        addEntry(toWholeView(id), ChunkContents.fromGrid(pool, grid));
     }
 
-    void addCopy(ChunkId id, ChunkImage image) {
-        enforceMemoryBudget(insertChunk(toWholeView(id), ChunkContents.fromImage(pool, image), true));
+    /**
+     * Pins as many of {@code views} as memory allows, and at least one. All that are present count as used first, so a
+     * scan that exceeds the budget evicts the chunks that it has passed, and not those that it has yet to read.
+     *
+     * @param sizeEstimator gives the bytes of an absent chunk, or 0 if it will not be built
+     */
+    synchronized Window openWindow(List<ChunkView> views, ToLongFunction<ChunkId> sizeEstimator) {
+        long presentBytes = 0;
+        for (ChunkView view : views) {
+            Entry entry = useEntry(entries.containsKey(view) ? view : toWholeView(view.getId()));
+            presentBytes += entry == null ? 0 : entry.contents.getByteSize();
+        }
+        // Half of the unpinned memory is left to concurrent requests.
+        long remainingBytes = Math.min(
+                Math.max(budgetBytes / WINDOW_DIVISOR, budgetBytes - presentBytes), (budgetBytes - pinnedBytes) / 2);
+        Window window = new Window();
+        for (ChunkView view : views) {
+            List<ChunkView> required = view.hasSelection() && !entries.containsKey(view)
+                    ? List.of(toWholeView(view.getId()), view)
+                    : List.of(view);
+            Entry source = entries.get(required.getFirst());
+            long byteCount = source == null ? sizeEstimator.applyAsLong(view.getId()) : source.contents.getByteSize();
+            long addedBytes = byteCount
+                    * required.stream()
+                            .filter(part -> !entries.containsKey(part) && !pins.containsKey(part))
+                            .count();
+            if (window.length > 0 && addedBytes > Math.max(0, Math.min(remainingBytes, budgetBytes - pinnedBytes))) {
+                break;
+            }
+            remainingBytes -= addedBytes;
+            required.forEach(part -> window.pinView(part, byteCount));
+            window.length++;
+        }
+        return window;
+    }
+
+    /** Returns whether spare chunks of {@code byteCount} bytes would evict nothing. */
+    boolean hasRoomForSpares(long byteCount) {
+        return usedBytes + byteCount <= MAX_SPARE_FILL_FRACTION * budgetBytes;
     }
 
     /** Keeps the memory pool's reserve full whenever no chunk is in use, until the thread is interrupted. */
@@ -86,36 +185,36 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     boolean containsChunk(ChunkId id) {
-        StoredChunk chunk = chunks.get(toWholeView(id));
-        return chunk != null && !chunk.isLost();
+        return isInMemory(toWholeView(id));
     }
 
-    boolean isInMemory(ChunkView view) {
-        StoredChunk chunk = chunks.get(view);
-        return chunk != null && chunk.isInMemory();
+    synchronized boolean isInMemory(ChunkView view) {
+        return entries.containsKey(view);
     }
 
     /** Applies {@code reader} to a view, or returns empty if this worker does not hold its chunk. */
     <T> Optional<T> readChunk(ChunkView view, Function<ChunkContents, T> reader) {
-        StoredChunk chunk = view.hasSelection() ? findOrDeriveView(view) : chunks.get(view);
-        if (chunk == null) {
+        Entry entry = acquireEntry(view);
+        if (entry == null && view.hasSelection()) {
+            entry = readChunk(toWholeView(view.getId()), whole -> whole.deriveView(pool, view.getSelection()))
+                    .map(derived -> addAndAcquireEntry(view, derived))
+                    .orElse(null);
+        }
+        if (entry == null) {
             return Optional.empty();
         }
-        Optional<T> result = chunk.read(pool, reader);
-        enforceMemoryBudget(chunk);
-        return result;
+        try {
+            return Optional.ofNullable(reader.apply(entry.contents));
+        } finally {
+            releaseEntry(entry);
+        }
     }
 
-    ChunkInventory listChunks() {
+    synchronized ChunkInventory listChunks() {
         ChunkInventory.Builder inventory = ChunkInventory.newBuilder();
-        chunks.forEach((view, chunk) -> {
-            if (view.hasSelection() || chunk.isLost()) {
-                return;
-            }
-            if (chunk.isCopied()) {
-                inventory.addCopiedChunks(view.getId());
-            } else {
-                inventory.addBuiltChunks(view.getId());
+        entries.forEach((view, entry) -> {
+            if (!view.hasSelection()) {
+                var _ = entry.isSpare ? inventory.addSpareChunks(view.getId()) : inventory.addBuiltChunks(view.getId());
             }
         });
         return inventory.build();
@@ -123,89 +222,79 @@ public final class ChunkStore implements AutoCloseable {
 
     void dropChunks(Collection<ChunkId> ids) {
         Set<ChunkId> idSet = Set.copyOf(ids);
-        dropViews(view -> idSet.contains(view.getId()));
+        removeEntries(view -> idSet.contains(view.getId()), 0);
     }
 
     @Override
     public void close() {
-        diskBudgetLoop.stop();
-        dropViews(_ -> true);
+        removeEntries(_ -> true, 0);
         pool.close();
     }
 
-    /** Concurrent tasks on one view share its derivation. */
-    private @Nullable StoredChunk findOrDeriveView(ChunkView view) {
-        Lock lock = derivationLocks.get(view);
-        lock.lock();
-        try {
-            StoredChunk chunk = chunks.get(view);
-            return chunk != null && !chunk.isLost()
-                    ? chunk
-                    : readChunk(toWholeView(view.getId()), whole -> whole.deriveView(pool, view.getSelection()))
-                            .map(derived -> insertChunk(view, derived, false))
-                            .orElse(null);
-        } finally {
-            lock.unlock();
-        }
+    private synchronized void addEntry(ChunkView view, ChunkContents contents) {
+        insertEntry(view, contents);
+        enforceBudget();
     }
 
-    private void dropViews(Predicate<ChunkView> filter) {
-        chunks.forEach((view, chunk) -> {
-            if (filter.test(view) && chunks.remove(view, chunk)) {
-                chunk.drop();
-            }
-        });
+    private synchronized Entry addAndAcquireEntry(ChunkView view, ChunkContents contents) {
+        insertEntry(view, contents);
+        Entry entry = requireNonNull(acquireEntry(view));
+        enforceBudget();
+        return entry;
     }
 
-    private StoredChunk insertChunk(ChunkView view, ChunkContents contents, boolean copied) {
-        ChunkSegment segment = Collections.min(segments, Comparator.comparingLong(ChunkSegment::getMemoryUsedBytes));
-        return chunks.merge(view, new StoredChunk(segment, contents, copied), (existing, added) -> {
-            if (existing.isLost()) {
-                return added;
-            }
-            added.drop();
-            return existing;
-        });
-    }
-
-    /** Spares {@code newest} if a fit needs it, so that work advances under any budget. */
-    private void enforceMemoryBudget(StoredChunk newest) {
+    private synchronized void insertEntry(ChunkView view, ChunkContents contents) {
         lastUseNanos = System.nanoTime();
-        ChunkSegment segment = newest.getSegment();
-        releaseOldestChunks(
-                segment,
-                chunk -> chunk.isInMemory() && (!chunk.equals(newest) || chunk.getLastUseTick() == 0),
-                segment::exceedsMemoryBudget,
-                chunk -> {
-                    if (!chunk.isOnDisk() && chunk.getLastUseTick() > 0) {
-                        freeDiskSpace(segment, chunk.getByteSize());
-                    }
-                    chunk.evict(segment.hasDiskSpace(chunk.getByteSize()));
-                });
-    }
-
-    private void freeDiskSpace(ChunkSegment segment, long byteCount) {
-        releaseOldestChunks(
-                segment, StoredChunk::isOnDisk, () -> !segment.hasDiskSpace(byteCount), StoredChunk::deleteSpillFile);
-    }
-
-    private void releaseOldestChunks(
-            ChunkSegment segment,
-            Predicate<StoredChunk> filter,
-            BooleanSupplier isOverBudget,
-            Consumer<StoredChunk> release) {
-        if (!isOverBudget.getAsBoolean()) {
+        if (entries.containsKey(view)) {
+            contents.close();
             return;
         }
-        // The ticks are copied first, since readers change them during the sort.
-        List<Map.Entry<Long, StoredChunk>> candidates = chunks.values().stream()
-                .filter(chunk -> chunk.getSegment().equals(segment) && filter.test(chunk))
-                .map(chunk -> Map.entry(chunk.getLastUseTick(), chunk))
-                .sorted(Map.Entry.comparingByKey())
-                .toList();
-        for (int i = 0; i < candidates.size() && isOverBudget.getAsBoolean(); i++) {
-            release.accept(candidates.get(i).getValue());
+        entries.putFirst(view, new Entry(contents));
+        usedBytes += contents.getByteSize();
+        if (pins.containsKey(view)) {
+            useEntry(view);
         }
-        chunks.values().removeIf(StoredChunk::isLost);
+    }
+
+    private synchronized @Nullable Entry useEntry(ChunkView view) {
+        lastUseNanos = System.nanoTime();
+        Entry entry = entries.get(view);
+        if (entry != null) {
+            entry.isSpare = false;
+            entries.putLast(view, entry);
+        }
+        return entry;
+    }
+
+    private synchronized @Nullable Entry acquireEntry(ChunkView view) {
+        Entry entry = useEntry(view);
+        if (entry != null) {
+            entry.referenceCount++;
+        }
+        return entry;
+    }
+
+    private synchronized void releaseEntry(Entry entry) {
+        if (--entry.referenceCount == 0) {
+            entry.contents.close();
+        }
+    }
+
+    private void enforceBudget() {
+        removeEntries(view -> !pins.containsKey(view), budgetBytes);
+    }
+
+    /** Removes the views that match {@code filter}, in order of eviction, until {@code targetBytes} remain. */
+    private synchronized void removeEntries(Predicate<ChunkView> filter, long targetBytes) {
+        Iterator<Map.Entry<ChunkView, Entry>> candidates = entries.entrySet().iterator();
+        while ((targetBytes == 0 || usedBytes > targetBytes) && candidates.hasNext()) {
+            Map.Entry<ChunkView, Entry> candidate = candidates.next();
+            if (filter.test(candidate.getKey())) {
+                Entry entry = candidate.getValue();
+                candidates.remove();
+                usedBytes -= entry.contents.getByteSize();
+                releaseEntry(entry);
+            }
+        }
     }
 }

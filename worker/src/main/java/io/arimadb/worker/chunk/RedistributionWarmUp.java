@@ -24,7 +24,6 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -35,11 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets the redistribution code compiled before a search needs it, by building chunks of synthetic blocks. It has its own
  * store and loopback server, so coordinators never see those chunks.
- *
- * @param spillDirectory stays empty
  */
-public record RedistributionWarmUp(
-        Path spillDirectory, @Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
+public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
     private static final int ROUND_COUNT = 250;
     private static final int BLOCK_COUNT = 128;
     private static final int BLOCKS_PER_SOURCE = 32;
@@ -53,8 +49,7 @@ public record RedistributionWarmUp(
         List<Block> blocks = createShuffledBlocks();
         BuildChunksRequest request = createRequest();
         String host = InetAddress.getLoopbackAddress().getHostAddress();
-        try (ChunkStore store =
-                        new ChunkStore(List.of(new ChunkSegment(spillDirectory, MEMORY_BUDGET_BYTES, () -> 0)));
+        try (ChunkStore store = new ChunkStore(MEMORY_BUDGET_BYTES);
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
             ChunkService service =

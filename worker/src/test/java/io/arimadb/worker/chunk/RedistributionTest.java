@@ -72,8 +72,7 @@ class RedistributionTest {
             BlockStore blocks = new BlockStore(List.of(directory), 0);
             closer.register(blocks::close);
             blocks.write(encodeBlock());
-            ChunkStore chunks =
-                    new ChunkStore(List.of(new ChunkSegment(directory.resolve("chunks"), 8 << 20, () -> 0)));
+            ChunkStore chunks = new ChunkStore(8 << 20);
             closer.register(chunks::close);
             RpcServer server = RpcServer.start(
                     "localhost",

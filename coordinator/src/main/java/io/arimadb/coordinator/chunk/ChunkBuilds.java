@@ -1,0 +1,36 @@
+package io.arimadb.coordinator.chunk;
+
+import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.storage.KeyRangeSet;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** The requests that build chunks from blocks. */
+final class ChunkBuilds {
+    private ChunkBuilds() {}
+
+    static KeyRangeSet getKeys(Collection<Chunk> chunks) {
+        return new KeyRangeSet(chunks.stream().map(chunk -> chunk.interval).toList());
+    }
+
+    /** {@code chunks} may have repeats, since a job can have several items on one chunk. */
+    static BuildChunksRequest createRequest(BlockSources sources, String queueKey, int workerId, List<Chunk> chunks) {
+        BlockSources.Selection selection = sources.selectForReader(workerId, getKeys(chunks));
+        BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder()
+                .setQueueKey(queueKey)
+                .setWorkerId(workerId)
+                .addAllSources(selection.sources())
+                .setTombstones(selection.tombstones());
+        chunks.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(chunk -> chunk.interval.firstKey()))
+                .forEach(chunk -> request.addChunksBuilder().setId(chunk.id).setStoredRowCount(chunk.storedRowCount));
+        return request.build();
+    }
+
+    static void countFetchedBytes(long byteCount) {
+        Metrics.counter("arimadb.redistribution.bytes").increment((double) byteCount);
+    }
+}

@@ -1,0 +1,109 @@
+package io.arimadb.coordinator.chunk;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the primary and standby workers of one series' chunks. The caller holds the registry's lock.
+ *
+ * @param capacities the relative speed of each available worker
+ */
+record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replicationFactor) {
+    /** A chunk that moves loses its cached summaries, and measured speeds are noisy. */
+    private static final double MIN_SPEEDUP = 1.1;
+
+    private static final int MIN_SAVED_ROW_COUNT = 1 << 18;
+
+    /** How many workers share the second copies of a worker's chunks that have no other replica. */
+    private static final int PEER_COUNT = 4;
+
+    /** {@code chunks} are in key order. */
+    void assignRoles(List<Chunk> chunks) {
+        assignPrimaries(
+                chunks.stream().filter(chunk -> !listReplicas(chunk).isEmpty()).toList());
+        Map<Integer, List<Chunk>> chunksByWorker = new LinkedHashMap<>();
+        for (Chunk chunk : chunks) {
+            Optional.ofNullable(chunk.primaryWorkerId)
+                    .filter(workers::isAvailable)
+                    .or(() -> chunk.getHolders(workers).stream().findFirst())
+                    .ifPresent(id -> chunksByWorker
+                            .computeIfAbsent(id, _ -> new ArrayList<>())
+                            .add(chunk));
+        }
+        chunksByWorker.forEach(this::assignStandbys);
+    }
+
+    private void assignPrimaries(List<Chunk> chunks) {
+        List<List<Integer>> candidates = chunks.stream().map(this::listReplicas).toList();
+        int[] balancedIds = RunSplitter.assignWorkers(chunks, candidates, capacities);
+        int[] currentIds = new int[chunks.size()];
+        Arrays.setAll(currentIds, i -> {
+            Integer workerId = chunks.get(i).primaryWorkerId;
+            return workerId != null && candidates.get(i).contains(workerId) ? workerId : balancedIds[i];
+        });
+        boolean isMoved = RunSplitter.computeMakespan(chunks, currentIds, capacities)
+                > MIN_SPEEDUP * RunSplitter.computeMakespan(chunks, balancedIds, capacities) + MIN_SAVED_ROW_COUNT;
+        for (int i = 0; i < currentIds.length; i++) {
+            chunks.get(i).primaryWorkerId = isMoved ? balancedIds[i] : currentIds[i];
+            if (isMoved) {
+                chunks.get(i).standbyWorkerId = null;
+            }
+        }
+    }
+
+    /** Splits the chunks that {@code workerId} processes between the others, as its failure would. */
+    private void assignStandbys(int workerId, List<Chunk> chunks) {
+        List<Chunk> covered = new ArrayList<>();
+        List<List<Integer>> candidates = new ArrayList<>();
+        List<Integer> peerIds = listPeers(workerId);
+        for (Chunk chunk : chunks) {
+            boolean usesPeers = chunk.replicaIds.isEmpty() || replicationFactor == 1;
+            List<Integer> otherIds = usesPeers
+                    ? peerIds
+                    : listReplicas(chunk).stream().filter(id -> id != workerId).toList();
+            Integer currentId = chunk.standbyWorkerId;
+            if (currentId != null
+                    && currentId != workerId
+                    && (usesPeers ? workers.isAvailable(currentId) : otherIds.contains(currentId))) {
+                otherIds = List.of(currentId);
+            }
+            if (otherIds.isEmpty()) {
+                chunk.standbyWorkerId = null;
+            } else {
+                covered.add(chunk);
+                candidates.add(otherIds);
+            }
+        }
+        int[] standbyIds = RunSplitter.assignWorkers(covered, candidates, capacities);
+        for (int i = 0; i < standbyIds.length; i++) {
+            covered.get(i).standbyWorkerId = standbyIds[i];
+        }
+    }
+
+    /** The first replica is in the middle, so the pieces that it gives away are next to the others' second copies. */
+    private List<Integer> listReplicas(Chunk chunk) {
+        List<Integer> workerIds = new ArrayList<>(chunk.replicaIds);
+        workerIds.removeIf(id -> !workers.isAvailable(id));
+        if (!workerIds.isEmpty()) {
+            Collections.swap(workerIds, 0, RunSplitter.getHomeIndex(workerIds.size()));
+        }
+        return workerIds;
+    }
+
+    private List<Integer> listPeers(int workerId) {
+        List<Integer> targetIds = workers.getPlacementTargets();
+        int offset = targetIds.indexOf(workerId) + 1;
+        return IntStream.range(0, Math.min(PEER_COUNT + 1, targetIds.size()))
+                .mapToObj(index -> targetIds.get((offset + index) % targetIds.size()))
+                .filter(id -> id != workerId && workers.isAvailable(id))
+                .limit(PEER_COUNT)
+                .toList();
+    }
+}

@@ -1,0 +1,144 @@
+package io.arimadb.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clustered series on workers of uneven speeds and limited memory. Times are virtual. */
+class BalanceScenarioTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    private static final int WORKER_COUNT = 12;
+    private static final int CHUNKS_PER_WORKER = 50;
+    private static final int ROW_WEIGHT = 600_000 / SimulatedCluster.CHUNK_CAPACITY;
+    private static final long PASS_NANOS_PER_CHUNK = 2_000_000;
+
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(new Random(1), WORKER_COUNT, ROW_WEIGHT, PlantedFault.NONE);
+    private final SimulatedTable table = new SimulatedTable(cluster);
+    private final SimulatedLeader leader = new SimulatedLeader(cluster, Integer.MAX_VALUE);
+
+    @AfterEach
+    void endThreads() {
+        cluster.loop.close();
+    }
+
+    @Test
+    void fastWorkersTakeChunksFromSlowOnesAndThenKeepThem() {
+        loadTable();
+        for (SimulatedWorker worker : cluster.workers) {
+            worker.passNanosPerChunk = (long) (PASS_NANOS_PER_CHUNK * (worker.id % 3 == 0 ? 2.3 : 1));
+        }
+        double firstSeconds = runSearch();
+
+        measureSearches(10);
+        long builtCount = sumOverWorkers(chunks -> chunks.builtChunkCount);
+        double balancedSeconds = measureSearches(30);
+
+        // Perfect shares would take 0.54 of the time.
+        assertThat(balancedSeconds).isLessThan(0.7 * firstSeconds);
+        assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount) - builtCount)
+                .isLessThan(WORKER_COUNT * CHUNKS_PER_WORKER / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void faultOfOneWorkerAddsLittleToAWarmSearch(boolean hasSecondCopies) {
+        cluster.workers.forEach(worker -> worker.chunks.refusesSpareChunks = !hasSecondCopies);
+        loadTable();
+        double limitSeconds = measureSearches(10) + (hasSecondCopies ? 0.3 : 0.5);
+
+        assertThat(runSearchAfter(SimulatedWorker::crash)).isLessThan(limitSeconds);
+        assertThat(runSearchAfter(SimulatedWorker::pause)).isLessThan(limitSeconds);
+        assertThat(runSearchAfter(worker -> worker.slowdownFactor = 5)).isLessThan(limitSeconds);
+    }
+
+    @Test
+    void eachChunkGetsOneSecondCopy() {
+        loadTable();
+        cluster.loop.runFor(Duration.ofMinutes(5));
+
+        // A few more are built where the exchange left uneven shares.
+        long chunkCount = (long) WORKER_COUNT * CHUNKS_PER_WORKER;
+        assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount)).isBetween(2 * chunkCount, 21 * chunkCount / 10);
+    }
+
+    @Test
+    void unusedSeriesLosesItsSecondCopies() {
+        loadTable();
+        cluster.loop.runFor(Duration.ofMinutes(11));
+
+        assertThat(sumOverWorkers(chunks -> chunks.listChunks().getBuiltChunksCount()
+                        + chunks.listChunks().getSpareChunksCount()))
+                .isEqualTo((long) WORKER_COUNT * CHUNKS_PER_WORKER);
+    }
+
+    @Test
+    void seriesThatExceedsMemoryRebuildsOnlyTheExcessInEachPass() {
+        int excessCount = CHUNKS_PER_WORKER / 5;
+        cluster.workers.forEach(worker -> worker.chunks.chunkCapacity = CHUNKS_PER_WORKER - excessCount);
+        loadTable();
+        long builtCount = sumOverWorkers(chunks -> chunks.builtChunkCount);
+
+        runSearch();
+
+        long minimumCount = (long) SimulatedSearch.PASS_COUNT * WORKER_COUNT * excessCount;
+        assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount) - builtCount)
+                .isBetween(minimumCount, 2 * minimumCount);
+    }
+
+    /** Clusters a shuffled load, builds its chunks, and waits for their second copies. */
+    private void loadTable() {
+        cluster.workers.forEach(worker -> worker.passNanosPerChunk = PASS_NANOS_PER_CHUNK);
+        table.runTransaction(List.of(
+                new RandomWrites(cluster.random, WORKER_COUNT * CHUNKS_PER_WORKER * SimulatedCluster.CHUNK_CAPACITY, 0)
+                        .drawLoad(true)));
+        leader.startBlockMaintenance();
+        cluster.loop.runFor(Duration.ofMinutes(2));
+        runSearch();
+        cluster.loop.runFor(Duration.ofSeconds(10));
+    }
+
+    private long sumOverWorkers(ToLongFunction<SimulatedChunkService> counter) {
+        return cluster.workers.stream()
+                .map(worker -> worker.chunks)
+                .mapToLong(counter)
+                .sum();
+    }
+
+    private double runSearchAfter(Consumer<SimulatedWorker> fault) {
+        SimulatedWorker worker = cluster.drawWorker();
+        fault.accept(worker);
+        double seconds = runSearch();
+        worker.recover();
+        cluster.loop.runFor(Duration.ofSeconds(20));
+        return seconds;
+    }
+
+    /** Returns the mean seconds of searches that are 2 s apart. */
+    private double measureSearches(int searchCount) {
+        double seconds = 0;
+        for (int i = 0; i < searchCount; i++) {
+            seconds += runSearch();
+            cluster.loop.runFor(Duration.ofSeconds(2));
+        }
+        return seconds / searchCount;
+    }
+
+    private double runSearch() {
+        long startNanos = cluster.loop.getNanos();
+        SimulatedSearch search = new SimulatedSearch(cluster, table, TIMEOUT, 0);
+        search.startOn(leader);
+        cluster.loop.runUntil(search::isFinished, TIMEOUT);
+        assertThat(search.getStatus()).isEqualTo(Status.COMPLETE);
+        return (cluster.loop.getNanos() - startNanos) / 1e9;
+    }
+}
