@@ -1,17 +1,13 @@
 package io.arimadb.model.start;
 
-import com.google.common.base.Suppliers;
 import io.arimadb.model.Order;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.series.ChunkedSeries;
-import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.EnergyTask;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** Evaluates the {@link ModalForm}, taking each mode's sums from the lags or from the filter energies. */
 final class ModalObjective {
@@ -40,15 +36,20 @@ final class ModalObjective {
 
     private final Order.Factor factor;
     private final SeriesSummary summary;
-    private final Supplier<FilterEnergies> energies;
+    private final ModalStatistics statistics;
     private final ModalForm form;
 
-    ModalObjective(ChunkedSeries series, Order.Factor factor, int lagCount) {
+    /** {@code differenceCount} is the number of the factor's differences that {@code statistics} lacks. */
+    ModalObjective(ModalStatistics statistics, Order.Factor factor, int differenceCount) {
         this.factor = factor;
+        this.statistics = statistics;
+        summary = statistics.summary();
+        form = new ModalForm(statistics, factor, differenceCount);
+    }
+
+    static ModalObjective create(ChunkedSeries series, Order.Factor factor, int lagCount) {
         int d = chooseDifferenceCount(series, factor);
-        summary = SeriesSummary.of(series, createDifferencing(d), lagCount);
-        energies = Suppliers.memoize(() -> EnergyTask.getEnergies(series, createDifferencing(d), summary));
-        form = new ModalForm(summary, factor, factor.d() - d);
+        return new ModalObjective(ModalStatistics.of(series, createDifferencing(d), lagCount), factor, factor.d() - d);
     }
 
     static boolean supportsOrder(Order order) {
@@ -85,9 +86,9 @@ final class ModalObjective {
             if (mode.imaginaryDistance() > 0) {
                 sums.add(sums.getLast());
             } else if (lagModes.contains(mode)) {
-                sums.add(PowerSums.fromLags(summary, mode, form.getArLag()));
+                sums.add(PowerSums.fromLags(statistics, mode, form.getArLag()));
             } else {
-                sums.add(PowerSums.fromEnergies(summary, energies.get(), mode, form.getArLag()));
+                sums.add(PowerSums.fromEnergies(statistics, mode, form.getArLag()));
             }
         }
         return form.evaluate(coefficients, modes, sums);
@@ -111,7 +112,7 @@ final class ModalObjective {
         if (summary.isWhole()) {
             return Double.POSITIVE_INFINITY;
         }
-        double ratio = Math.abs(summary.getProducts()[summary.getLagCount() - 1] / sumOfSquares);
+        double ratio = Math.abs(statistics.products()[summary.getLagCount() - 1] / sumOfSquares);
         return LAG_DECAY_FACTOR * (mode.getDecayRate() * lagCount - (ratio > 1 ? StrictMath.log(ratio) : 0));
     }
 

@@ -33,9 +33,10 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
     }
 
     /** Sums over the summary's lags, which is accurate if the mode decays within them. */
-    static PowerSums fromLags(SeriesSummary summary, Mode mode, int skipCount) {
+    static PowerSums fromLags(ModalStatistics statistics, Mode mode, int skipCount) {
+        SeriesSummary summary = statistics.summary();
         int end = Math.min(summary.getLagCount(), skipCount + 1 + getTermCount(summary, mode));
-        double[] lagProducts = summary.getProducts();
+        double[] lagProducts = statistics.products();
         Jet products = sumPowers(lagProducts, skipCount + 1, end, mode);
         Jet root = createRootVariable(mode);
         Jet halfEnergy = products;
@@ -53,7 +54,9 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
      * Interpolates between the filter energies. The sums are analytic inside the unit circle, so this also reaches
      * complex roots near the real axis, with fewer digits as the argument of {@code 1 - r} grows.
      */
-    static PowerSums fromEnergies(SeriesSummary summary, FilterEnergies energies, Mode mode, int skipCount) {
+    static PowerSums fromEnergies(ModalStatistics statistics, Mode mode, int skipCount) {
+        SeriesSummary summary = statistics.summary();
+        FilterEnergies energies = statistics.energies().get();
         Jet root = createRootVariable(mode);
         Jet position = computeNodePosition(mode, root);
         int firstNode = (int) position.getReal() + 1 - WINDOW_SIZE / 2;
@@ -75,7 +78,7 @@ record PowerSums(Jet products, Jet head, Jet tail, Jet halfEnergy) {
             laterProduct = laterProduct.multiply(offsets[i]);
         }
         Jet inverseRoot = root.reciprocal();
-        double[] lagProducts = summary.getProducts();
+        double[] lagProducts = statistics.products();
         return new PowerSums(
                 dropTerms(
                         halfEnergy.multiply(1).accumulate(lagProducts[0] / 2), lagProducts, skipCount + 1, inverseRoot),

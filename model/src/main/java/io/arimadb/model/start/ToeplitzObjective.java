@@ -72,6 +72,11 @@ final class ToeplitzObjective {
         return evaluateForm(coefficients, summary.getUndecomposed(), lagCount, accuracy);
     }
 
+    /** Returns the form of a plain order for all lags of {@code interior}. */
+    Quadratic evaluateInterior(double[] coefficients, SeriesSummary.Interior interior) {
+        return evaluateForm(coefficients, interior, interior.products().length, Accuracy.EXACT);
+    }
+
     private Quadratic evaluateForm(
             double[] coefficients, SeriesSummary.Interior interior, int lagCount, Accuracy accuracy) {
         int remainingCount = findRemainingLagCount(coefficients, lagCount, accuracy);

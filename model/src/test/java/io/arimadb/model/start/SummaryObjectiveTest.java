@@ -1,5 +1,6 @@
 package io.arimadb.model.start;
 
+import static io.arimadb.model.TestSeries.integrateValues;
 import static io.arimadb.model.TestSeries.rescaleValues;
 import static io.arimadb.model.TestSeries.simulateArma22;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -174,10 +175,37 @@ class SummaryObjectiveTest {
         Estimate estimate =
                 new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
 
-        double expected = new SequentialObjective(MemorySegment.ofArray(values), order)
-                .evaluate(DoubleDoubles.fromDoubles(coefficients), DerivativeOrder.VALUE, Precision.COMPENSATED)
-                .sse();
+        double expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.VALUE).sse();
         assertThat(estimate.sumOfSquares().value()).isCloseTo(expected, within(1e-13 * expected));
+    }
+
+    /** The MA polynomial has two real roots; equal ones select the Toeplitz form, and one next to 1 the energies. */
+    @ParameterizedTest
+    @CsvSource({"0, 0.3, -0.5", "0, 0.3, 0.3", "0, 0.999, -0.5", "3, 0.3, -0.5", "3, 0.3, 0.3", "3, 0.999, -0.5"})
+    void undifferencedOrderOnAnIntegratedSeriesMatchesTheRows(double drift, double firstRoot, double secondRoot) {
+        double[] values = integrateValues(rescaleValues(simulateArma22(500_000, 1), 1, drift));
+        Order order = Order.of(3, 0, 2);
+        double[] phi = LagPolynomials.multiply(
+                new double[] {1, 1e-7 - 1}, LagPolynomials.multiply(new double[] {1, -0.998}, new double[] {1, 0.4}));
+        double[] coefficients = {
+            -phi[1], -phi[2], -phi[3], -firstRoot - secondRoot, firstRoot * secondRoot, 100 + drift * 1e7
+        };
+
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
+
+        Evaluation expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.HESSIAN);
+        assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
+        assertThat(estimate.sumOfSquares().value())
+                .isCloseTo(expected.sse(), within((drift == 0 ? 1e-11 : 1e-7) * expected.sse()));
+        // This direction keeps phi(1), so its curvature is a small difference between the Hessian's elements.
+        double[] step = {1, -2, 1, 0, 0, 0};
+        assertThat(estimate.sumOfSquares().moveBy(step).value())
+                .isCloseTo(
+                        new Quadratic(expected.preciseSse(), expected.preciseGradient(), expected.preciseHessian())
+                                .moveBy(step)
+                                .value(),
+                        withinPercentage(1e-4));
     }
 
     /** The root decays by 3 over the lags. */
@@ -197,6 +225,11 @@ class SummaryObjectiveTest {
         assertThat(actual.gradient()[1]).isCloseTo(expected.gradient()[1], withinPercentage(5));
         assertThat(actual.hessian()[0][0]).isCloseTo(expected.hessian()[0][0], withinPercentage(0.1));
         assertThat(actual.hessian()[1][1]).isCloseTo(expected.hessian()[1][1], withinPercentage(5));
+    }
+
+    private static Evaluation evaluateCompensated(double[] values, Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
+        return new SequentialObjective(MemorySegment.ofArray(values), order)
+                .evaluate(DoubleDoubles.fromDoubles(coefficients), derivativeOrder, Precision.COMPENSATED);
     }
 
     private static Evaluation evaluateRows(double[] values, Order order, double[] coefficients) {
