@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import com.google.common.base.Suppliers;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.Memo;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,7 @@ public final class Estimator {
     private final FitOptions options;
     private final StartingRule startingRule;
     private final Map<Order, Memo<Plan>> plans = new ConcurrentHashMap<>();
-    private final Map<Order, Memo<NestedResult>> nestedResults = new ConcurrentHashMap<>();
+    private final Map<Order, Memo<Minimization>> minimizations = new ConcurrentHashMap<>();
 
     public Estimator(FitOptions options) {
         this.options = options;
@@ -72,11 +74,12 @@ public final class Estimator {
     public FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         listener.onPhase(FitPhase.SUMMARIZING);
         SummaryLevels levels = summarizeSeries(series, order);
-        Plan plan = findPlan(series, order);
-        listener.onPhase(FitPhase.ITERATING);
-        Minimization minimization =
-                Minimization.run(createChunkedIteration(series, order, options, listener), levels, plan.starts());
-        return createModel(series, order, levels, plan, minimization);
+        Supplier<Minimization> minimization =
+                Suppliers.memoize(() -> minimizeOnChunks(series, order, levels, listener));
+        // Larger orders wait for this run. If one of them has run it already, it is repeated, so that the listener sees
+        // its passes.
+        getMemo(minimizations, order).get(minimization);
+        return createModel(series, order, levels, minimization.get());
     }
 
     /**
@@ -87,13 +90,12 @@ public final class Estimator {
      */
     public FittedModel fitOrderSequentially(MemorySegment values, LocalSeries chunks, Order order) {
         SummaryLevels levels = summarizeSeries(chunks, order);
-        Plan plan = findPlan(chunks, order);
         RowIteration iteration =
                 new RowIteration(_ -> new SequentialObjective(values, order), chunks.getRowCount(), FitListener.NONE);
         Minimization minimization = options.initialValues() == InitialValues.ZERO
-                ? Minimization.run(iteration, levels, plan.starts())
-                : minimizeOnChunks(chunks, order, levels, plan).continueWith(iteration, levels);
-        return createModel(chunks, order, levels, plan, minimization);
+                ? Minimization.run(iteration, levels, findPlan(chunks, order).starts())
+                : findMinimization(chunks, order).continueWith(iteration, levels);
+        return createModel(chunks, order, levels, minimization);
     }
 
     private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
@@ -104,7 +106,7 @@ public final class Estimator {
     }
 
     private Plan findPlan(ChunkedSeries series, Order order) {
-        return plans.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
+        return getMemo(plans, order).get(() -> {
             Map<Order, Start> nestedMinima = new LinkedHashMap<>();
             Map<Order, Integer> passCounts = new HashMap<>();
             for (Order nested : startingRule.listNestedOrders(series, order)) {
@@ -120,38 +122,43 @@ public final class Estimator {
 
     /** Reads the rows only if the summary does not give the minimum. An order that fails provides its own nested minimum. */
     private NestedResult findNestedResult(ChunkedSeries series, Order order) {
-        return nestedResults.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            Plan plan = findPlan(series, order);
-            Start best = plan.starts().candidates().getFirst();
-            if (best.isMinimum()) {
-                return new NestedResult(best, plan.passCounts());
-            }
-            SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
-            Minimization minimization = minimizeOnChunks(series, order, levels, plan);
-            Map<Order, Integer> passCounts = new HashMap<>(plan.passCounts());
-            passCounts.put(order, minimization.passCount());
-            return new NestedResult(
-                    minimization.outcome() == Outcome.FAILED
-                            ? plan.starts().nestedMinimum()
-                            : minimization.toStart(true),
-                    passCounts);
-        });
+        Plan plan = findPlan(series, order);
+        Start best = plan.starts().candidates().getFirst();
+        if (best.isMinimum()) {
+            return new NestedResult(best, plan.passCounts());
+        }
+        Minimization minimization = findMinimization(series, order);
+        Map<Order, Integer> passCounts = new HashMap<>(plan.passCounts());
+        passCounts.put(order, minimization.passCount());
+        return new NestedResult(
+                minimization.outcome() == Outcome.FAILED ? plan.starts().nestedMinimum() : minimization.toStart(true),
+                passCounts);
     }
 
-    /** The result selects a start, so it must not depend on the switches in {@link #options}. */
-    private static Minimization minimizeOnChunks(ChunkedSeries series, Order order, SummaryLevels levels, Plan plan) {
-        return Minimization.run(
-                createChunkedIteration(series, order, FitOptions.DEFAULT, FitListener.NONE), levels, plan.starts());
+    private Minimization findMinimization(ChunkedSeries series, Order order) {
+        return getMemo(minimizations, order)
+                .get(() -> minimizeOnChunks(
+                        series,
+                        order,
+                        new SummaryLevels(series, order, options.includesMean(order)),
+                        FitListener.NONE));
     }
 
-    private static RowIteration createChunkedIteration(
-            ChunkedSeries series, Order order, FitOptions options, FitListener listener) {
-        return new RowIteration(
+    private Minimization minimizeOnChunks(
+            ChunkedSeries series, Order order, SummaryLevels levels, FitListener listener) {
+        Starts starts = findPlan(series, order).starts();
+        listener.onPhase(FitPhase.ITERATING);
+        RowIteration iteration = new RowIteration(
                 passes -> new ChunkedObjective(series, order, options, passes), series.getRowCount(), listener);
+        return Minimization.run(iteration, levels, starts);
     }
 
-    private static FittedModel createModel(
-            ChunkedSeries series, Order order, SummaryLevels levels, Plan plan, Minimization minimization) {
+    private static <T> Memo<T> getMemo(Map<Order, Memo<T>> memos, Order order) {
+        return memos.computeIfAbsent(order, _ -> new Memo<>());
+    }
+
+    private FittedModel createModel(
+            ChunkedSeries series, Order order, SummaryLevels levels, Minimization minimization) {
         SeriesSummary summary = levels.getSummary();
         RowIteration.Result end = minimization.end();
         SeriesChecks.checkResidualVariation(summary, order, end.sumOfSquares().value());
@@ -170,7 +177,7 @@ public final class Estimator {
                 levels.getTransform().isAtBoundary(end.point()),
                 end.stepCount(),
                 minimization.passCount()
-                        + plan.passCounts().values().stream()
+                        + findPlan(series, order).passCounts().values().stream()
                                 .mapToInt(Integer::intValue)
                                 .sum(),
                 summary.getLastValues(order.getConditioningRowCount()),

@@ -74,7 +74,8 @@ final class IntegratedSeries {
     }
 
     ModalStatistics getModalStatistics() {
-        return new ModalStatistics(summary, products, Suppliers.memoize(this::computeEnergies), summary.getProducts()[0]);
+        return new ModalStatistics(
+                summary, products, Suppliers.memoize(this::computeEnergies), summary.getProducts()[0]);
     }
 
     /** Returns the energy of the padded differences, to which the rounding errors of the statistics are proportional. */
@@ -131,7 +132,8 @@ final class IntegratedSeries {
                             ? product.add(DD.ofSquare(firstValue))
                                     .add(DD.ofSquare(lastValue))
                                     .multiply(0.5)
-                            : product.add(firstValue * (head[lag - 1] + center) - lastValue * (tail[lag - 1] + center)));
+                            : product.add(
+                                    firstValue * (head[lag - 1] + center) - lastValue * (tail[lag - 1] + center)));
             change = change.add(slope);
             result[lag + 1] = change.doubleValue();
             overlapSum = overlapSum.subtract(head[lag] + tail[lag]);

@@ -15,14 +15,19 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Oracle;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.TestSeries;
+import io.arimadb.model.iteration.InterceptedSeries;
+import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.series.LocalSeries;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -94,6 +99,24 @@ class EstimatorTest {
             assertRelativelyClose(
                     order, coefficients, new Oracle(values, order).refineMinimum(coefficients), TOLERANCE);
         }
+    }
+
+    /** On a twice-integrated series, the summary gives no minimum of these orders exactly. */
+    @Test
+    void largerOrderReusesTheIterationOfANestedFit() {
+        LocalSeries rows = LocalSeries.of(integrateValues(integrateValues(simulateAr1(30_000, 6))), 3);
+        AtomicInteger taskCount = new AtomicInteger();
+        InterceptedSeries series = new InterceptedSeries(rows, (task, inputs) -> {
+            taskCount.addAndGet(task instanceof RecurrenceTask ? 1 : 0);
+            return rows.runTask(task, inputs);
+        });
+        Estimator estimator = new Estimator(FitOptions.DEFAULT);
+
+        FittedModel nested = estimator.fitOrder(series, Order.of(2, 0, 0), FitListener.NONE);
+        FittedModel larger = estimator.fitOrder(series, Order.of(2, 0, 1), FitListener.NONE);
+
+        assertThat(nested.iterationCount()).isPositive();
+        assertThat(taskCount).hasValue(larger.passCount());
     }
 
     @Test

@@ -175,7 +175,8 @@ class SummaryObjectiveTest {
         Estimate estimate =
                 new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
 
-        double expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.VALUE).sse();
+        double expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.VALUE)
+                .sse();
         assertThat(estimate.sumOfSquares().value()).isCloseTo(expected, within(1e-13 * expected));
     }
 
@@ -227,7 +228,8 @@ class SummaryObjectiveTest {
         assertThat(actual.hessian()[1][1]).isCloseTo(expected.hessian()[1][1], withinPercentage(5));
     }
 
-    private static Evaluation evaluateCompensated(double[] values, Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
+    private static Evaluation evaluateCompensated(
+            double[] values, Order order, double[] coefficients, DerivativeOrder derivativeOrder) {
         return new SequentialObjective(MemorySegment.ofArray(values), order)
                 .evaluate(DoubleDoubles.fromDoubles(coefficients), derivativeOrder, Precision.COMPENSATED);
     }
