@@ -62,9 +62,9 @@ public final class SortedRanges {
         return openSeriesCount.get() > 0;
     }
 
-    /** Waits until the table's ranges are sorted, if they can be. */
+    /** Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}. */
     void sortRanges(SeriesContext context, Scheduler scheduler) {
-        scheduler.await(sortStarter.apply(context.getSnapshot()));
+        scheduler.await(scheduler.startTimeout(sortStarter.apply(context.getSnapshot()), context.getRetryPolicy().timeout()));
         Sort sort = sortsByTableId.get(context.getSnapshot().id());
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));
