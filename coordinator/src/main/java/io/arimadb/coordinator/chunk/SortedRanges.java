@@ -64,7 +64,9 @@ public final class SortedRanges {
 
     /** Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}. */
     void sortRanges(SeriesContext context, Scheduler scheduler) {
-        scheduler.await(scheduler.startTimeout(sortStarter.apply(context.getSnapshot()), context.getRetryPolicy().timeout()));
+        scheduler.await(scheduler.startTimeout(
+                sortStarter.apply(context.getSnapshot()),
+                context.getRetryPolicy().timeout()));
         Sort sort = sortsByTableId.get(context.getSnapshot().id());
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));

@@ -1,0 +1,45 @@
+# The sorted form as the stored form
+
+## Problem
+
+Sorted chunks were only a cache. A restart, an eviction, a second column or a round of corrections repeated the all-to-all exchange:
+12 s of a cold search of 3e9 rows on 100 workers, and 77 s after a power loss beside other searches.
+[Corrections](corrections.md) has the commit protocol. This entry has the rest.
+
+## Sharing one exchange with a waiting search
+
+| Option | Outcome |
+|---|---|
+| The search builds its chunks, and clustering stores them | Not built. It serves one numeric column without NULLs; any other table is exchanged twice |
+| Clustering emits the chunk as a by-product | Not built. In the background it cannot know which column will be fitted |
+| Each chunk's build waits for its range's sort | Not built. The sort and the build would each hedge, on different workers |
+| The search waits for all sorts, then reads the new blocks as if they were committed | Chosen |
+
+The last costs an encoding, a write and a decoding more than a direct build, and a barrier. Work stealing keeps the barrier short.
+Chunk placement knows nothing of clustering: it sees a manifest in which a sorted block hides each range that has not changed since.
+A range that has changed, or whose only copy is on a slow worker, is built from the old blocks.
+
+## Later writes
+
+A rebuilt chunk needs the rows of every block that is not folded yet, about 16 on average under settlement.
+
+| Option | Outcome |
+|---|---|
+| Patch the previous chunk with the blocks after its version | Not built. A merge gives old rows a new commit order, so it would often have to fall back |
+| Write each transaction as one block for each replica group | Not built: 333 blocks a transaction on 1,000 workers |
+| Cache the slices of each later block, before tombstones | Chosen. The key is a block id, so nothing is ever invalidated |
+
+## Rebalancing
+
+Moving a range by clustering it again costs a sort that a copy would not, but adds no mechanism, and is rare.
+
+## Mistakes
+
+- A sorter was dropped from a job at its first failure, although a source is as often the cause. A test of a fresh cluster, whose
+  workers did not yet know each other's addresses, ended with half of its ranges on the wrong worker. I first blamed the copies, and a
+  retry there made the test pass once. A sorter now keeps its ranges for 2 s.
+- The simulation found that rebalancing looped forever around a worker that sent heartbeats and answered no call: repair had emptied
+  it, so it was always due its share. Only workers that answer take part now.
+- One worker without room kept a whole table from being clustered. The simulation found that too.
+- The rule of 32 later blocks first counted small ones, so a burst of scattered one-row commits could rewrite a table.
+- With 128 rows a chunk, six tables became 565,746 files and filled a worker's heap.
