@@ -130,3 +130,58 @@ The first runs on the code that fixed those ten faults found three more, which a
 drops unsynced writes, for one coordinator, all coordinators, all workers and one coordinator again. In between, a partition cut off the leader
 and three workers. There was no violation in 698 acknowledged writes, 113 scans and 434 compared models. The clients stopped 110 s after
 the end of the duration; what they waited for was not examined.
+
+## Clustering
+
+Clustering replaces a table's blocks while writes, deletions and searches continue. The simulation could not have seen it go
+wrong: a simulated write was one number added to every chunk that it overlapped, and nothing was deleted or planned.
+
+### The simulation
+
+A simulated block now holds keys and random values, and the model is the multiset of acknowledged rows. A chunk has at most 32
+of them, and each stands for 1, 2,048 or 32,768 rows, so the coordinator's thresholds see realistic sizes.
+
+| Option for code that blocks | Outcome |
+|---|---|
+| Run further events inside the blocked call, as before | Rejected: waits end in last-in, first-out order, so an old leader's compaction can never finish during the new one's, and two plans of one table deadlock. |
+| Virtual threads on a scheduler of the simulation | Rejected unbuilt: it needs a private constructor of the JDK, and a lock that parallel seeds share would wake a thread out of turn. |
+| A thread for each blocked event, of which one runs at a time | Chosen. The cost: production code must wait in `Scheduler.await`, so `PlanCache` queues futures instead of holding a semaphore. |
+
+1,000 seeds take 37 to 68 s on five cores of a loaded machine; the old simulation's test class took 37 s. Events at uniform times
+would rarely meet a compaction, so each compaction draws up to two of its own. Of 1,000 seeds, 643 write during one, 420 change
+the leader, 212 truncate and 104 drop the table; 410 build chunks from uncommitted blocks.
+
+Besides the planted faults, eight bugs were compiled into the coordinator, and each ran against 199 seeds.
+
+| Planted bug | Seeds that failed |
+|---|---|
+| A partial clustering hides all its ranges | 131 |
+| A search reads a sorted range that has changed since | 101 |
+| The plan of an older snapshot reuses a newer one's counts | 83 |
+| Tombstones are dropped while a compaction runs | 28 |
+| A compaction commits replicas on restarted workers | 0, then 6 |
+| A compaction reads its base before it begins | 0, then 2 |
+| Empty ranges are not replaced | 0: merging frees the blocks later |
+| A compaction does not close an earlier one | 0: a deposed leader's commit is refused anyway. `ManifestHistoryTest` covers it |
+
+The first of the two late catches needed a check at the commit, since P7 excuses a lost disk. The second needed deletions that
+overtake a compaction's commands, since the simulated catalog has no latency.
+
+| Finding | Seeds | Fix |
+|---|---|---|
+| Planning began while a block's only live replica was stalled, and waited for that call's 30 minutes after the others had returned. Every search and compaction of the table queued behind it. | 4 of 1,000 | A count has a timeout |
+| A duplicated reply of another pass named a missing chunk beyond this job's, and the search failed with an index error. | 1 of 190 | Only the attempt's own indexes count |
+| One worker without room kept a table unsorted for good, because it was given a share, and unsorted ranges go all together or not at all. | 13 of 600 | The fullest workers are left out |
+
+The last one showed by accident: stalled simulated workers did not report their restored disk budget. No seed lost or changed a row.
+
+### The history checker
+
+A table of 20,000 rows clusters in a fraction of a second, so a fault at a random time misses it. The kind `clustering` has the
+proxies hold `SortRanges` or `CopyBlock` until the fault is in place, and fails if no such call comes. Every local run must also end
+with a block for each chunk of its largest table, which a load of four blocks cannot have otherwise.
+
+| Options | Result |
+|---|---|
+| `--faults clustering --seed 1 --duration 100 --clients 4` | No violation in 449 models and 168 scans |
+| `--faults crash,slow-read,open-transaction,full-disk,clustering --seed 2 --duration 1 --clients 3` | No violation in 782 models and 279 scans |
