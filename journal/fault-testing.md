@@ -147,7 +147,8 @@ of them, and each stands for 1, 2,048 or 32,768 rows, so the coordinator's thres
 | Virtual threads on a scheduler of the simulation | Rejected unbuilt: it needs a private constructor of the JDK, and a lock that parallel seeds share would wake a thread out of turn. |
 | A thread for each blocked event, of which one runs at a time | Chosen. The cost: production code must wait in `Scheduler.await`, so `PlanCache` queues futures instead of holding a semaphore. |
 
-1,000 seeds take 37 to 68 s on five cores of a loaded machine; the old simulation's test class took 37 s. Events at uniform times
+1,000 seeds took 155 s of processor time at first, and 257 s with rebalancing and second copies, on an overloaded machine. The five
+seeds with 1,000 workers are the slowest, at up to 45 s. Events at uniform times
 would rarely meet a compaction, so each compaction draws up to two of its own. Of 1,000 seeds, 643 write during one, 420 change
 the leader, 212 truncate and 104 drop the table; 410 build chunks from uncommitted blocks.
 

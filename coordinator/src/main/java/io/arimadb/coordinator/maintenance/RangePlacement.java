@@ -135,7 +135,11 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
         Map<Integer, Double> freeBytes = new HashMap<>();
         workers.forEach(worker -> freeBytes.put(worker.id(), getUsableBytes(worker)));
         double bytesPerRow = estimateRowBytes();
-        double totalBytes = bytesPerRow * assigned.values().stream().flatMap(List::stream).mapToDouble(TableRange::rowCount).sum();
+        double totalBytes = bytesPerRow
+                * assigned.values().stream()
+                        .flatMap(List::stream)
+                        .mapToDouble(TableRange::rowCount)
+                        .sum();
         // Choosing the replicas takes time in proportion to the square of the worker count.
         if (workers.size() >= state.getReplicationFactor() && Collections.min(freeBytes.values()) >= totalBytes) {
             return assigned;
