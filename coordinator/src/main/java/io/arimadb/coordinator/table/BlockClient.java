@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 /** Reads and writes blocks on workers, avoiding those that are down or were recently stragglers. */
 public record BlockClient(WorkerDirectory directory, Membership membership) {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(750);
+    static final Duration HEDGE_DELAY = Duration.ofMillis(750);
     private static final RetryPolicy RETRY_POLICY =
             RetryPolicy.withBackoff(failure -> failure.getCode() == ErrorCode.UNAVAILABLE, Duration.ofSeconds(5));
 
@@ -39,6 +39,10 @@ public record BlockClient(WorkerDirectory directory, Membership membership) {
         return BlockServiceGrpc.newBlockingStub(directory.getChannel(workerId));
     }
 
+    BlockServiceBlockingStub getReadStub(int workerId) {
+        return getStub(workerId).withDeadlineAfter(READ_TIMEOUT);
+    }
+
     /** Reads from whichever live replica answers first, starting with a random one. */
     <T> T readReplica(List<Integer> replicas, Function<BlockServiceBlockingStub, T> method) {
         List<Integer> liveReplicas = new ArrayList<>(replicas);
@@ -52,7 +56,7 @@ public record BlockClient(WorkerDirectory directory, Membership membership) {
                 .callAnyWorker(
                         liveReplicas,
                         HEDGE_DELAY,
-                        workerId -> method.apply(getStub(workerId).withDeadlineAfter(READ_TIMEOUT)));
+                        workerId -> method.apply(getReadStub(workerId)));
     }
 
     WrittenBlock writeBlock(EncodedBlock block, BlockTarget target) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Blocking;
@@ -24,8 +25,13 @@ final class BlockScan {
     private final long rowByteCount;
     private @Nullable FutureTask<Page> nextPage;
     private boolean isExhausted;
+    private long returnedRowCount;
+    /** The offset of the request for the last returned page. */
+    private int pageOffset;
+    /** The matching rows from {@code pageOffset} to the end of that page. */
+    private int pageMatchCount;
 
-    private record Page(RowBatch rows, boolean isLast) {}
+    private record Page(RowBatch rows, int nextOffset, boolean isLast) {}
 
     BlockScan(TableReader reader, BlockEntry block, ScanRequest scan, Semaphore fetchPermits) {
         this.reader = reader;
@@ -36,6 +42,7 @@ final class BlockScan {
                 .setTombstones(reader.selectTombstones(List.of(block)))
                 .addAllColumnIndexes(scan.columnIndexes())
                 .setRange(BlockMessages.toMessage(reader.getRange()))
+                .addAllFilters(Lists.transform(scan.filters(), BlockMessages::toMessage))
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);
         limit = scan.limit();
         rowByteCount = estimateRowBytes(block, scan);
@@ -60,8 +67,11 @@ final class BlockScan {
         }
         Page page = Blocking.await(requireNonNull(nextPage));
         nextPage = null;
-        request.setOffset(request.getOffset() + page.rows.getRowCount());
-        isExhausted = page.isLast || request.getOffset() >= limit;
+        pageOffset = request.getOffset();
+        pageMatchCount = request.getSkippedMatchCount() + page.rows.getRowCount();
+        request.setOffset(page.nextOffset).clearSkippedMatchCount();
+        returnedRowCount += page.rows.getRowCount();
+        isExhausted = page.isLast || returnedRowCount >= limit;
         prefetchPage(nextPageByteCount);
         return page.rows.getRowCount() == 0 ? null : page.rows;
     }
@@ -72,8 +82,11 @@ final class BlockScan {
             nextPage.cancel(true);
             nextPage = null;
         }
-        request.setOffset(request.getOffset() - unreadRowCount);
-        isExhausted &= unreadRowCount == 0;
+        if (unreadRowCount > 0) {
+            request.setOffset(pageOffset).setSkippedMatchCount(pageMatchCount - unreadRowCount);
+            returnedRowCount -= unreadRowCount;
+            isExhausted = false;
+        }
     }
 
     /** Starts fetching a page of about {@code pageByteCount}, unless there is one already or no row remains. */
@@ -81,13 +94,13 @@ final class BlockScan {
         if (isExhausted || nextPage != null) {
             return;
         }
-        long rowCount = Math.min(pageByteCount / rowByteCount, limit - request.getOffset());
+        long rowCount = Math.min(pageByteCount / rowByteCount, limit - returnedRowCount);
         ScanBlockRequest pageRequest =
                 request.setLimit((int) Math.max(1, rowCount)).build();
         nextPage = new FutureTask<>(() -> Blocking.callWithPermit(fetchPermits, () -> {
             ScanBlockResponse response = reader.readBlock(block, stub -> stub.scanBlock(pageRequest));
             return new Page(
-                    RowBatchCodec.decode(response.getRows().toByteArray()), response.getRemainingRowCount() == 0);
+                    RowBatchCodec.decode(response.getRows().toByteArray()), response.getNextOffset(), response.getRemainingRowCount() == 0);
         }));
         Thread.startVirtualThread(nextPage);
     }

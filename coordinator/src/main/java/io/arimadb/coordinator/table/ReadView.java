@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.storage.KeyRange;
 import java.util.List;
@@ -25,8 +26,15 @@ public interface ReadView extends AutoCloseable {
     /** Starts a scan, which must be closed before this view. */
     RowCursor scanRows(ScanRequest request);
 
-    /** Aggregates the rows in {@code range} on the workers. With no {@code columnIndexes}, it only counts them. */
-    Aggregates aggregateRows(String tableName, KeyRange range, List<Integer> columnIndexes);
+    /**
+     * Aggregates, on the workers, the rows in {@code range} that pass all {@code filters}. With no
+     * {@code columnIndexes}, it only counts them.
+     */
+    Aggregates aggregateRows(String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes);
+
+    default Aggregates aggregateRows(String tableName, KeyRange range, List<Integer> columnIndexes) {
+        return aggregateRows(tableName, range, List.of(), columnIndexes);
+    }
 
     @Override
     void close();

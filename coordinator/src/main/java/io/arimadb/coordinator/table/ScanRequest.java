@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import java.util.List;
 
@@ -7,10 +8,15 @@ import java.util.List;
  * Selects rows of a table.
  *
  * @param columnIndexes the columns of the result, in order; may be empty
+ * @param filters a row must pass all of them
  * @param limit the maximum number of rows, or {@link #NO_LIMIT}
  */
-public record ScanRequest(String tableName, List<Integer> columnIndexes, KeyRange range, RowOrder order, long limit) {
+public record ScanRequest(String tableName, List<Integer> columnIndexes, KeyRange range, List<ColumnFilter> filters, RowOrder order, long limit) {
     public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    public ScanRequest(String tableName, List<Integer> columnIndexes, KeyRange range, RowOrder order, long limit) {
+        this(tableName, columnIndexes, range, List.of(), order, limit);
+    }
 
     /** The order of the result by the time column. */
     public enum RowOrder {

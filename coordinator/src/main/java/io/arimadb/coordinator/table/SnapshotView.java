@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -57,9 +58,9 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
-    public Aggregates aggregateRows(String tableName, KeyRange range, List<Integer> columnIndexes) {
+    public Aggregates aggregateRows(String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
         TableReader reader = openReader(tableName, KeyRangeSet.of(range));
-        return TableAggregator.aggregateRows(reader, reader.listBlocks(), columnIndexes);
+        return TableAggregator.aggregateRows(reader, reader.listBlocks(), filters, columnIndexes);
     }
 
     @Override

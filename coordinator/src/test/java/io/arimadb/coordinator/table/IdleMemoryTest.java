@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.table;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.ColumnFilter;
 import static io.arimadb.coordinator.table.InProcessCluster.waitUntil;
 import static io.arimadb.coordinator.table.TestTables.createRows;
 import static io.arimadb.coordinator.table.TestTables.createTable;
@@ -72,8 +75,12 @@ class IdleMemoryTest {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void idleScanReleasesItsPagesAndContinuesAtTheSameRow(ScanRequest.RowOrder order) {
+    @CsvSource({"UNORDERED, 1", "ASCENDING, 1", "DESCENDING, 1", "UNORDERED, 2", "ASCENDING, 2", "DESCENDING, 2"})
+    void idleScanReleasesItsPagesAndContinuesAtTheSameRow(ScanRequest.RowOrder order, int stride) {
+        KeyRangeSet selectedKeys = new KeyRangeSet(LongStream.range(0, 200 / stride)
+                .mapToObj(index -> new KeyRange(100 * index * stride, 100 * index * stride + 99))
+                .toList());
+        List<ColumnFilter> filters = stride == 1 ? List.of() : List.of(new ColumnFilter(0, selectedKeys, false));
         Random random = new Random(1);
         RowBatch[] blocks = IntStream.range(0, 10)
                 .mapToObj(index -> createRows(random.longs(12_000, index * 1000L, 20_000), index))
@@ -83,8 +90,10 @@ class IdleMemoryTest {
         try (Transaction transaction = cluster.begin();
                 ReadView view = transaction.openView()) {
             List<TestTables.Row> expectedRows = readRows(view, table, KeyRange.ALL, order, ScanRequest.NO_LIMIT);
+            assertThat(expectedRows).hasSize(120_000);
+            expectedRows.removeIf(row -> !selectedKeys.contains(row.key()));
             try (RowCursor scan =
-                    view.scanRows(new ScanRequest(table, List.of(0, 1), KeyRange.ALL, order, ScanRequest.NO_LIMIT))) {
+                    view.scanRows(new ScanRequest(table, List.of(0, 1), KeyRange.ALL, filters, order, ScanRequest.NO_LIMIT))) {
                 waitUntil(() -> getWorkBytes() == BLOCK_STATE_BYTES);
                 for (RowBatch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                     for (int index = 0; index < batch.getRowCount(); index++) {
@@ -98,7 +107,6 @@ class IdleMemoryTest {
                 assertThat(getWorkBytes()).isZero();
             }
             assertThat(Lists.transform(rows, TestTables.Row::key))
-                    .hasSize(120_000)
                     .isEqualTo(Lists.transform(expectedRows, TestTables.Row::key));
             assertThat(HashMultiset.create(rows)).isEqualTo(HashMultiset.create(expectedRows));
         }

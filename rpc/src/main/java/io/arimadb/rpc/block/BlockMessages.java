@@ -1,5 +1,8 @@
 package io.arimadb.rpc.block;
 
+import io.arimadb.storage.ColumnFilter;
+import io.arimadb.rpc.proto.ColumnFilterMessage;
+import com.google.common.collect.Lists;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.CommitOrderMessage;
@@ -43,6 +46,23 @@ public final class BlockMessages {
 
     public static KeyRange fromMessage(KeyRangeMessage message) {
         return new KeyRange(message.getFirstKey(), message.getLastKey());
+    }
+
+    public static ColumnFilterMessage toMessage(ColumnFilter filter) {
+        return ColumnFilterMessage.newBuilder()
+                .setColumnIndex(filter.columnIndex())
+                .addAllRanks(Lists.transform(filter.ranks().ranges(), BlockMessages::toMessage))
+                .setMatchesNull(filter.matchesNull())
+                .build();
+    }
+
+    public static List<ColumnFilter> toFilters(List<ColumnFilterMessage> messages) {
+        return messages.stream()
+                .map(message -> new ColumnFilter(
+                        message.getColumnIndex(),
+                        new KeyRangeSet(Lists.transform(message.getRanksList(), BlockMessages::fromMessage)),
+                        message.getMatchesNull()))
+                .toList();
     }
 
     public static SeriesSpec toSeriesSpec(SeriesSpecMessage message) {

@@ -1,5 +1,6 @@
 package io.arimadb.sql.type;
 
+import io.arimadb.storage.ColumnFilter;
 import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -22,8 +23,9 @@ import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored keys of an integer, date or timestamp column that satisfy a predicate. SELECT and DELETE both translate
- * their comparisons here, so they agree on every row. Immutable.
+ * The stored keys of an integer, date or timestamp column that satisfy a predicate, or for a floating-point column the
+ * {@link ColumnFilter#getRank ranks}. SELECT and DELETE both translate their comparisons here, so they agree on every
+ * row. Immutable.
  */
 public final class KeySet {
     public static final KeySet ALL = new KeySet(TreeRangeSet.create(List.of(Range.atLeast(Long.MIN_VALUE))));
@@ -138,6 +140,14 @@ public final class KeySet {
                         .atStartOfDay()
                 : DateTimes::toLocalDateTime;
         return switch (bound) {
+            case Number number
+            when columnType == PgType.FLOAT4 || columnType == PgType.FLOAT8 -> {
+                long rank = ColumnFilter.getRank(
+                        number instanceof BigDecimal
+                                ? (Double) Casts.castValue(number, PgType.NUMERIC, PgType.FLOAT8, timeZone)
+                                : number.doubleValue());
+                yield key -> Long.compare(key, rank);
+            }
             case Double _, Float _
             when !isTemporal -> {
                 // Adding zero turns -0.0 into 0.0.

@@ -1,5 +1,10 @@
 package io.arimadb.sql.query;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.sql.Types;
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.sql.SqlTestBase;
@@ -17,7 +22,32 @@ class PushdownEquivalenceTest extends SqlTestBase {
             "b.ts >= 0",
             "b.ts > 10.5 AND 40 >= b.ts",
             "b.ts BETWEEN 7 AND 3",
-            "b.ts > (SELECT max(ts) FROM t) - 20 AND b.value > 0");
+            "b.ts > (SELECT max(ts) FROM t) - 20 AND b.value > 0",
+            "b.value BETWEEN -1.5 AND (SELECT avg(value) FROM t) AND b.note IS NOT NULL AND b.ts <> 8",
+            "b.value IS NULL",
+            "b.ratio NOT BETWEEN 3 AND 9.1 AND 1 <> b.price AND b.ts < 50");
+
+    private static final String EDGE_VALUES = """
+            CREATE TABLE t (ts bigint, value float8, ratio real, price numeric, small smallint, large bigint, day date, local timestamp)
+                WITH (time_column = 'ts');
+            INSERT INTO t VALUES
+                (1, 'NaN', 'NaN', 0.1, 0, 9007199254740993, '2024-03-31', '2024-03-31 02:30'),
+                (2, '-0', '-0', 0, -1, 9007199254740992, '2024-03-30', '2024-03-31 03:00'),
+                (3, 0, 0, -2.5, 1, 9223372036854775807, '2024-04-01', '2024-03-31 00:00'),
+                (4, 0.1, 0.1, 1e20, 32767, -9223372036854775808, '1969-12-31', '2024-03-31 03:45'),
+                (5, 'Infinity', 'Infinity', 1, -32768, 0, NULL, NULL),
+                (6, '-Infinity', '-Infinity', NULL, NULL, 1, NULL, NULL),
+                (7, -5e-324, 16777216, NULL, 2, NULL, NULL, NULL),
+                (8, NULL, NULL, NULL, NULL, -3, NULL, NULL),
+                (9, 9007199254740992, -2.5, NULL, -3, 2, NULL, NULL);
+            SET TIME ZONE 'Europe/Berlin'""";
+
+    private static final List<String> NUMBERS = List.of(
+            "0", "'0'", "'-0'::float8", "0.1", "'0.1'", "0.1::real", "0.1::float8", "-2.5", "16777217",
+            "9007199254740993", "9007199254740992::float8", "'NaN'::real", "'-Infinity'::float8", "NULL::int", "'1'::text", "true");
+
+    private static final List<String> TIMES = List.of(
+            "'2024-03-31'", "date '2024-03-31'", "timestamp '2024-03-31 02:45'", "timestamptz '2024-03-31 03:15+02'", "NULL::date", "1");
 
     @ParameterizedTest
     @ValueSource(
@@ -46,6 +76,62 @@ class PushdownEquivalenceTest extends SqlTestBase {
             assertThat(queryRows(sql.replace(":table", "t")))
                     .as(sql)
                     .isEqualTo(queryRows(sql.replace(":table", HIDDEN_TABLE)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"value", "ratio", "price", "small", "large", "day", "local"})
+    void comparesEdgeValuesAsTheQueryEngineDoes(String column) throws SQLException {
+        execute(EDGE_VALUES);
+        for (String operand : column.equals("day") || column.equals("local") ? TIMES : NUMBERS) {
+            for (String form : List.of("%s = %s", "%s <> %s", "%s < %s", "%s <= %s", "%2$s < %1$s", "%s NOT BETWEEN (CASE WHEN false THEN %2$s END) AND %2$s")) {
+                String condition = form.formatted(column, operand);
+                assertThat(selectTimes("t", condition)).as(condition).isEqualTo(selectTimes(HIDDEN_TABLE, condition));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            value <= 0                    | 2 3 6 7
+            value = 0                     | 2 3
+            value > 'Infinity'            | 1
+            value <> 'NaN'                | 2 3 4 5 6 7 9
+            ratio = 0.1                   | ``
+            ratio = '0.1'                 | 4
+            small > -0.5 AND small < 1.5  | 1 3
+            large = 9007199254740993      | 1
+            large = 2 ^ 53                | 1 2
+            NOT value IS NOT NULL         | 8
+            """)
+    void followsPostgreSqlOnEdgeValues(String condition, String expectedTimes) throws SQLException {
+        execute(EDGE_VALUES);
+        assertThat(selectTimes("t", condition)).isEqualTo(expectedTimes);
+    }
+
+    @Test
+    void filtersByTheCurrentValueOfAParameter() throws SQLException {
+        execute(EDGE_VALUES);
+        try (var statement = connection.prepareStatement("SELECT count(*) FROM t WHERE value <= ? AND small <> ?")) {
+            List<Long> counts = new ArrayList<>();
+            for (Double bound : Arrays.asList(0.0, Double.NaN, null, -1.0, 0.1)) {
+                statement.setObject(1, bound, Types.DOUBLE);
+                statement.setBigDecimal(2, new BigDecimal("1.0"));
+                try (var result = statement.executeQuery()) {
+                    result.next();
+                    counts.add(result.getLong(1));
+                }
+            }
+            assertThat(counts).containsExactly(2L, 6L, 0L, 0L, 3L);
+        }
+    }
+
+    /** Returns the matching times, or the SQLSTATE of the failure. */
+    private String selectTimes(String table, String condition) {
+        try {
+            return String.join(" ", queryRows("SELECT ts FROM %s b WHERE %s ORDER BY ts".formatted(table, condition)));
+        } catch (SQLException e) {
+            return e.getSQLState();
         }
     }
 

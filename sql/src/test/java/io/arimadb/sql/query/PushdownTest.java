@@ -1,5 +1,8 @@
 package io.arimadb.sql.query;
 
+import java.util.stream.Collectors;
+import com.google.common.collect.Lists;
+import io.arimadb.storage.ColumnFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -68,7 +71,13 @@ class PushdownTest {
             SELECT * FROM t LIMIT 5                                      | scan [0, 1, 2] _.._ UNORDERED 5
             SELECT value + 1 FROM t WHERE ts < $1 ORDER BY ts LIMIT $2   | scan [1] _..41 ASCENDING 42
             SELECT * FROM t ORDER BY 1 DESC LIMIT 5 OFFSET 2             | scan [0, 1, 2] _.._ DESCENDING 7
-            SELECT value FROM t WHERE value > 0 ORDER BY ts LIMIT 5      | scan [1] _.._ ASCENDING _
+            SELECT value FROM t WHERE value > 0 ORDER BY ts LIMIT 5      | scan [1] _.._ ASCENDING 5 where 1 in [1.._]
+            SELECT value FROM t WHERE value > ts ORDER BY ts LIMIT 5     | scan [1, 0] _.._ ASCENDING _
+            SELECT ts FROM t WHERE value <= 0 AND note IS NULL           | scan [0] _.._ UNORDERED _ where 1 in [_..0] where 2 in [] or null
+            SELECT count(*) FROM t WHERE value <= 0 AND ts < $1          | aggregate [] _..41 where 1 in [_..0]
+            SELECT sum(value) FROM t WHERE value <> 0 AND note IS NOT NULL | aggregate [1] _.._ where 1 in [_..-1, 1.._] where 2 in [_.._]
+            SELECT count(*) FROM t WHERE ts NOT BETWEEN 2.5 AND $1       | aggregate [] _.._ where 0 in [_..2, 43.._]
+            SELECT count(*) FROM t WHERE value BETWEEN 1 AND -1          | aggregate [] _.._ where 1 in []
             SELECT value FROM t ORDER BY value LIMIT 5                   | scan [1] _.._ UNORDERED _
             SELECT ts FROM t WHERE ts < random()                         | scan [0] _.._ UNORDERED _
             SELECT ts FROM t, (VALUES (1), (2)) v WHERE t.ts > 7         | scan [0] 8.._ UNORDERED _
@@ -155,19 +164,19 @@ class PushdownTest {
 
         @Override
         public RecordingSession scanRows(ScanRequest request) {
-            requests.add("scan %s %s %s %s"
+            requests.add("scan %s %s %s %s%s"
                     .formatted(
                             request.columnIndexes(),
                             formatRange(request.range()),
                             request.order(),
-                            formatBound(request.limit())));
+                            formatBound(request.limit()), formatFilters(request.filters())));
             openResourceCount++;
             return this;
         }
 
         @Override
-        public Aggregates aggregateRows(String tableName, KeyRange range, List<Integer> columnIndexes) {
-            requests.add("aggregate %s %s".formatted(columnIndexes, formatRange(range)));
+        public Aggregates aggregateRows(String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
+            requests.add("aggregate %s %s%s".formatted(columnIndexes, formatRange(range), formatFilters(filters)));
             return new Aggregates(
                     100, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(100, 100.0, 100L, 100L)));
         }
@@ -180,6 +189,15 @@ class PushdownTest {
         @Override
         public void close() {
             openResourceCount--;
+        }
+
+        private static String formatFilters(List<ColumnFilter> filters) {
+            return filters.stream()
+                    .map(filter -> " where %d in %s%s".formatted(
+                            filter.columnIndex(),
+                            Lists.transform(filter.ranks().ranges(), RecordingSession::formatRange),
+                            filter.matchesNull() ? " or null" : ""))
+                    .collect(Collectors.joining());
         }
 
         private static String formatRange(KeyRange range) {

@@ -1,5 +1,11 @@
 package io.arimadb.storage.block;
 
+import java.util.function.Function;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Arrays;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -49,9 +55,49 @@ public final class BlockCursor {
     /** Returns the next rows: at most {@code maxRowCount}, and at least one unless none remain. */
     public RowBatch readBatch(int maxRowCount) {
         int count = Math.min(Math.min(maxRowCount, batchRowCount), remainingRowCount);
-        int offset = isDescending ? remainingRowCount - count : visibleRowCount - remainingRowCount;
-        RowBatch batch = reader.readRows(block, columnIndexes, RowRange.sliceRows(visibleRows, offset, count));
+        RowBatch batch = reader.readRows(block, columnIndexes, sliceNextRows(count));
         remainingRowCount -= count;
         return isDescending ? batch.reverseRows() : batch;
+    }
+
+    /**
+     * Advances by at least one row unless none remain, and returns those that pass all {@code filters}: at most
+     * {@code maxRowCount}, and possibly none. A batch without a match decodes only the columns of the filters.
+     */
+    public RowBatch readMatches(List<ColumnFilter> filters, int maxRowCount) {
+        if (filters.isEmpty()) {
+            return readBatch(maxRowCount);
+        }
+        int count = Math.min(batchRowCount, remainingRowCount);
+        List<RowRange> rows = sliceNextRows(count);
+        Map<Integer, ColumnVector> columns = new HashMap<>();
+        Function<Integer, ColumnVector> decoder =
+                columnIndex -> columns.computeIfAbsent(columnIndex, _ -> reader.readColumn(block, columnIndex, rows));
+        boolean[] matches = new boolean[count];
+        Arrays.fill(matches, true);
+        for (ColumnFilter filter : filters) {
+            boolean[] columnMatches = filter.testRows(decoder.apply(filter.columnIndex()));
+            for (int index = 0; index < count; index++) {
+                matches[index] &= columnMatches[index];
+            }
+        }
+        int[] rowIndexes = new int[count];
+        int matchCount = 0;
+        int testedCount = 0;
+        for (; testedCount < count && matchCount < maxRowCount; testedCount++) {
+            int index = isDescending ? count - 1 - testedCount : testedCount;
+            rowIndexes[matchCount] = index;
+            matchCount += matches[index] ? 1 : 0;
+        }
+        remainingRowCount -= testedCount;
+        return matchCount == 0
+                ? RowBatch.builder(getColumnTypes()).build()
+                : new RowBatch(columnIndexes.stream().map(decoder).toList(), count)
+                        .selectRows(Arrays.copyOf(rowIndexes, matchCount));
+    }
+
+    private List<RowRange> sliceNextRows(int count) {
+        int offset = isDescending ? remainingRowCount - count : visibleRowCount - remainingRowCount;
+        return RowRange.sliceRows(visibleRows, offset, count);
     }
 }

@@ -73,7 +73,7 @@ public final class BlockReader {
                 RowRange.countRows(rowRanges));
     }
 
-    private ColumnVector readColumn(Block block, int columnIndex, List<RowRange> rowRanges) {
+    ColumnVector readColumn(Block block, int columnIndex, List<RowRange> rowRanges) {
         ColumnVector column = new ColumnVector(block.getColumnTypes().get(columnIndex));
         ColumnVector page = new ColumnVector(column.getType());
         forEachPage(rowRanges, (pageIndex, offset, count) -> {

@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.storage.ColumnFilter;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
@@ -29,29 +30,40 @@ final class BlockQueries {
                 BlockMessages.getDeletedKeys(
                         block, request.getBlock(), BlockMessages.fromMessage(request.getTombstones())),
                 request.getDescending());
+        int selectedRowCount = cursor.getRemainingRowCount();
         cursor.skipRows(request.getOffset());
+        List<ColumnFilter> filters = BlockMessages.toFilters(request.getFiltersList());
+        for (int count = request.getSkippedMatchCount(); count > 0 && cursor.getRemainingRowCount() > 0; ) {
+            count -= cursor.readMatches(filters, count).getRowCount();
+        }
         int limit = request.getLimit() == 0 ? Integer.MAX_VALUE : request.getLimit();
         RowBatch.Builder rows = RowBatch.builder(cursor.getColumnTypes());
         while (cursor.getRemainingRowCount() > 0
                 && rows.getRowCount() < limit
                 && rows.getByteSize() < TARGET_RESPONSE_BYTE_SIZE) {
-            RowBatch batch = cursor.readBatch(limit - rows.getRowCount());
+            RowBatch batch = cursor.readMatches(filters, limit - rows.getRowCount());
             rows.appendRows(batch, 0, batch.getRowCount());
         }
         return ScanBlockResponse.newBuilder()
                 .setRows(UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(rows.build())))
                 .setRemainingRowCount(cursor.getRemainingRowCount())
+                .setNextOffset(selectedRowCount - cursor.getRemainingRowCount())
                 .build();
     }
 
     static BlockAggregate aggregateBlock(Block block, KeyRangeSet deletedKeys, AggregateBlocksRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
         var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, deletedKeys, false);
-        BlockAggregate.Builder result = BlockAggregate.newBuilder().setRowCount(cursor.getRemainingRowCount());
+        List<ColumnFilter> filters = BlockMessages.toFilters(request.getFiltersList());
+        BlockAggregate.Builder result = BlockAggregate.newBuilder();
+        if (filters.isEmpty() && request.getColumnIndexesCount() == 0) {
+            return result.setRowCount(cursor.getRemainingRowCount()).build();
+        }
         List<ColumnAggregator> aggregators =
                 cursor.getColumnTypes().stream().map(ColumnAggregator::new).toList();
-        while (!aggregators.isEmpty() && cursor.getRemainingRowCount() > 0) {
-            RowBatch batch = cursor.readBatch(Integer.MAX_VALUE);
+        while (cursor.getRemainingRowCount() > 0) {
+            RowBatch batch = cursor.readMatches(filters, Integer.MAX_VALUE);
+            result.setRowCount(result.getRowCount() + batch.getRowCount());
             for (int columnIndex = 0; columnIndex < aggregators.size(); columnIndex++) {
                 aggregators.get(columnIndex).addValues(batch.getColumn(columnIndex));
             }

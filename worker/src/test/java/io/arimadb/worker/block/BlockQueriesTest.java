@@ -1,5 +1,7 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.ColumnFilter;
 import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,6 +83,27 @@ class BlockQueriesTest {
                 .isEqualTo(LongStream.range(0, ROW_COUNT)
                         .filter(key -> key < 5 || key > 9)
                         .toArray());
+    }
+
+    @Test
+    void filteredScanLimitsTheMatchesAndReturnsTheOffsetAfterTheLast() {
+        var filter = new ColumnFilter(0, KeyRangeSet.of(new KeyRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
+        var request = ScanBlockRequest.newBuilder()
+                .setBlock(BLOCK)
+                .setTombstones(TOMBSTONES)
+                .addColumnIndexes(1)
+                .addFilters(BlockMessages.toMessage(filter))
+                .setDescending(true)
+                .setSkippedMatchCount(1)
+                .setLimit(2);
+
+        ScanBlockResponse first = servers.createStub(0).scanBlock(request.build());
+        ScanBlockResponse second = servers.createStub(0)
+                .scanBlock(request.clearSkippedMatchCount().setOffset(first.getNextOffset()).build());
+
+        assertThat(decodeFirstColumn(first)).containsExactly(ROW_COUNT - 2, NAN_KEY);
+        assertThat(decodeFirstColumn(second)).containsExactly(NULL_KEY);
+        assertThat(second.getRemainingRowCount()).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.storage.ColumnFilter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -108,8 +109,9 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
         ReadView tables = execution.getScope().getTables();
         List<Integer> columnIndexes = getColumnIndexes();
         List<KeyRange> ranges = input.condition().evaluate(execution);
+        List<ColumnFilter> filters = input.evaluateFilters(execution);
         Supplier<Aggregates> result = Suppliers.memoize(() -> ranges.stream()
-                .map(range -> tables.aggregateRows(input.tableName(), range, columnIndexes))
+                .map(range -> tables.aggregateRows(input.tableName(), range, filters, columnIndexes))
                 .reduce(AggregateSource::mergeRanges)
                 .orElse(new Aggregates(
                         0, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(0, null, null, null)))));

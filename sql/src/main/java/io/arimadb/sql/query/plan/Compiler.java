@@ -141,26 +141,27 @@ final class Compiler implements Environment {
     Constant compileConstant(Node expression, PgType expectedType, List<Node> commonTables) {
         Optional<Value> literal = findLiteral(expression);
         if (literal.isPresent()) {
-            return _ -> literal.get();
+            return new Constant(literal.get().type(), _ -> literal.get());
         }
         if (expression.hasClass("PARAMETER")) {
             inferType(expression, expectedType);
             int number = getNumber(expression);
-            return execution -> execution.getParameter(number);
+            return new Constant(getParameterType(number), execution -> execution.getParameter(number));
         }
         boolean readsCommonTable = expression.containsMatch(node -> node.hasType("BASE_TABLE"));
         CompiledSelect select =
                 compileSelect(Nodes.createSelect(expression, readsCommonTable ? commonTables : List.of()));
-        return execution -> {
+        PgType type = select.columns().getFirst().type();
+        return new Constant(type, execution -> {
             try (RowCursor cursor = select.executor().apply(execution)) {
-                Value value = new Value(select.columns().getFirst().type(), cursor.next() ? cursor.getValue(0) : null);
+                Value value = new Value(type, cursor.next() ? cursor.getValue(0) : null);
                 if (cursor.next()) {
                     throw new ArimadbException(
                             ErrorCode.CARDINALITY_VIOLATION, "a function argument has more than one row");
                 }
                 return value;
             }
-        };
+        });
     }
 
     /** Evaluates {@code constant} now, unless that could need a parameter value or have a side effect. */

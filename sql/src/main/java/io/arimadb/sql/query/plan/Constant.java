@@ -1,7 +1,11 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.sql.type.PgType;
+import java.util.function.Function;
+
 /** An expression that has one value per execution of its statement. */
-@FunctionalInterface
-interface Constant {
-    Value evaluate(Execution execution);
+record Constant(PgType type, Function<Execution, Value> evaluator) {
+    Value evaluate(Execution execution) {
+        return evaluator.apply(execution);
+    }
 }

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import java.util.function.Function;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
@@ -60,15 +61,22 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
     }
 
     private List<Comparison> extractComparisons(ResultColumn column, Predicate<Comparison> isSupported) {
-        List<Comparison> comparisons = new ArrayList<>();
+        return extractConjuncts(conjunct ->
+                findComparisons(conjunct, column).stream().filter(isSupported).toList());
+    }
+
+    /**
+     * Returns what {@code translator} makes of the terms that AND joins in WHERE. A single-table query loses the terms
+     * for which that is not empty.
+     */
+    <T> List<T> extractConjuncts(Function<Node, List<T>> translator) {
+        List<T> translations = new ArrayList<>();
         List<Node> remaining = new ArrayList<>();
         for (Node conjunct : select.findNode("where_clause").stream()
                 .flatMap(SelectBlock::getConjuncts)
                 .toList()) {
-            List<Comparison> found = findComparisons(conjunct, column).stream()
-                    .filter(isSupported)
-                    .toList();
-            comparisons.addAll(found);
+            List<T> found = translator.apply(conjunct);
+            translations.addAll(found);
             if (found.isEmpty() || !isSingleTable()) {
                 remaining.add(conjunct);
             }
@@ -78,7 +86,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
         } else {
             select.setField("where_clause", remaining.isEmpty() ? null : remaining.getFirst());
         }
-        return comparisons;
+        return translations;
     }
 
     /** Compiles {@code expression} if it has the same value for all rows of the statement. */
@@ -111,7 +119,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
     }
 
     /** Returns comparisons that are together equivalent to {@code condition}, or none. */
-    private List<Comparison> findComparisons(Node condition, ResultColumn column) {
+    List<Comparison> findComparisons(Node condition, ResultColumn column) {
         Map<ComparisonOperator, Node> operands = findOperands(condition, column.name());
         List<Comparison> comparisons = new ArrayList<>();
         operands.forEach((operator, operand) -> findConstant(operand, column.type())

@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Moves time ranges, ordering by time, limits and simple aggregates from a SELECT into the scan of its table. */
+/** Moves time ranges, value filters, ordering by time, limits and simple aggregates from a SELECT into the scan of its table. */
 final class TablePushdown {
     private final TableSchema schema;
     private final SelectBlock block;
@@ -46,10 +46,11 @@ final class TablePushdown {
         Column timeColumn = table.schema().getTimeColumn();
         KeyCondition condition =
                 block.extractCondition(new ResultColumn(timeColumn.name(), ColumnTypes.toPgType(timeColumn.type())));
+        List<ValueCondition> valueConditions = ValueCondition.extractAll(table.schema(), block);
         boolean mapsRows = pushdown.mapsRowsInOrder();
         RowOrder order = mapsRows ? pushdown.extractOrder() : RowOrder.UNORDERED;
         List<Constant> limitTerms = mapsRows && block.isUnfiltered() ? pushdown.findLimitTerms() : List.of();
-        TableSource scan = new TableSource(table.name(), table.schema(), condition, order, limitTerms);
+        TableSource scan = new TableSource(table.name(), table.schema(), condition, valueConditions, order, limitTerms);
         List<Aggregate> aggregates = pushdown.extractAggregates();
         return aggregates.isEmpty() ? scan : new AggregateSource(scan, aggregates);
     }

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.storage.ColumnFilter;
 import com.google.common.math.LongMath;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -21,7 +22,7 @@ import java.util.List;
  * @param limitTerms the LIMIT and OFFSET whose sum bounds the rows needed; empty if all rows are
  */
 record TableSource(
-        String tableName, TableSchema schema, KeyCondition condition, RowOrder order, List<Constant> limitTerms)
+        String tableName, TableSchema schema, KeyCondition condition, List<ValueCondition> valueConditions, RowOrder order, List<Constant> limitTerms)
         implements Source {
     @Override
     public List<ResultColumn> getColumns() {
@@ -41,6 +42,7 @@ record TableSource(
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
         List<KeyRange> ranges = condition.evaluate(execution);
+        List<ColumnFilter> filters = evaluateFilters(execution);
         long limit = limitTerms.stream()
                 .mapToLong(term -> evaluateLimitTerm(term, execution))
                 .reduce(LongMath::saturatedAdd)
@@ -53,7 +55,11 @@ record TableSource(
                 Math.min(limit, tables.getTable(tableName).storedRowCount()),
                 columnIndexes -> Scan.ofBatches(
                         order == RowOrder.DESCENDING ? ranges.reversed() : ranges,
-                        range -> tables.scanRows(new ScanRequest(tableName, columnIndexes, range, order, limit))));
+                        range -> tables.scanRows(new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
+    }
+
+    List<ColumnFilter> evaluateFilters(Execution execution) {
+        return valueConditions.stream().map(term -> term.evaluate(execution)).toList();
     }
 
     private static long evaluateLimitTerm(Constant term, Execution execution) {
