@@ -99,10 +99,13 @@ final class Analysis {
                 AnalysisResults.toResponse(callWithFilterMemory(series, () -> runBacktest(series, fittedRowCount)));
             case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
             case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
+            case MAX_DEFECT_COUNT -> AnalysisResults.toResponse(series.listDefects(request.getMaxDefectCount()));
             case KIND_NOT_SET ->
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
         };
-        return response.toBuilder().setWarning(series.getPlan().warning()).build();
+        // A list of gaps needs no summary of them, only the reason why there can be none.
+        boolean needsWarning = !request.hasMaxDefectCount() || series.getPlan().grid().kind() == TimeGrid.Kind.NONE;
+        return response.toBuilder().setWarning(needsWarning ? series.getPlan().warning() : "").build();
     }
 
     private <T> T callWithFilterMemory(TableSeries series, Supplier<T> action) {
@@ -181,7 +184,7 @@ final class Analysis {
     private TableSeries openSeries(TableSnapshot table, long lastKey) {
         SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
-        return seriesSource.open(new SeriesRequest(table, key, modelGrid, getOwnerName(), waitTimeout, _ -> {}));
+        return seriesSource.open(new SeriesRequest(table, key, modelGrid, !request.hasMaxDefectCount(), getOwnerName(), waitTimeout, _ -> {}));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

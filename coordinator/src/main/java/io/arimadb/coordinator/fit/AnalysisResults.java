@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.layout.SeriesDefects;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Accuracy;
@@ -68,6 +70,23 @@ final class AnalysisResults {
                     .setPValue(lag.pValue());
         }
         return response.build();
+    }
+
+    static AnalysisResponse toResponse(SeriesDefects defects) {
+        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
+        response.getResultBuilder()
+                .getDefectsBuilder()
+                .addAllEarliest(Lists.transform(defects.earliest(), GridMessages::toMessage))
+                .setGapCount(defects.gapCount())
+                .setDuplicateCount(defects.duplicateCount());
+        return response.build();
+    }
+
+    static SeriesDefects toDefects(AnalysisResult.Defects message) {
+        return new SeriesDefects(
+                message.getEarliestList().stream().map(GridMessages::toDefect).toList(),
+                message.getGapCount(),
+                message.getDuplicateCount());
     }
 
     static Forecast toForecast(AnalysisResult.Forecast message) {

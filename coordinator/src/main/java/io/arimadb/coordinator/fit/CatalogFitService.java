@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.layout.SeriesDefects;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
@@ -225,9 +226,13 @@ public final class CatalogFitService implements FitService {
     @Override
     public List<CorrelogramLag> computeSeriesCorrelogram(
             SearchRequest series, int maxLag, Consumer<String> warningListener) {
-        SearchDefinition definition = SearchDefinitions.createDefinition(
-                series, catalog.read().getTable(series.series().tableName()));
-        return computeCorrelogram(AnalysisRequest.newBuilder().setSeries(definition), maxLag, warningListener);
+        return computeCorrelogram(buildSeriesAnalysis(series), maxLag, warningListener);
+    }
+
+    @Override
+    public SeriesDefects listDefects(SearchRequest series, int maxCount, Consumer<String> warningListener) {
+        return AnalysisResults.toDefects(
+                runAnalysis(buildSeriesAnalysis(series).setMaxDefectCount(maxCount), warningListener).getDefects());
     }
 
     @Override
@@ -265,6 +270,11 @@ public final class CatalogFitService implements FitService {
         AnalysisResponse response = driver.runAnalysis(request.build());
         Optional.of(response.getWarning()).filter(warning -> !warning.isEmpty()).ifPresent(warningListener);
         return response.getResult();
+    }
+
+    private AnalysisRequest.Builder buildSeriesAnalysis(SearchRequest series) {
+        TableSnapshot table = catalog.read().getTable(series.series().tableName());
+        return AnalysisRequest.newBuilder().setSeries(SearchDefinitions.createDefinition(series, table));
     }
 
     private AnalysisRequest.Builder buildResidualAnalysis(FitRow fit) {

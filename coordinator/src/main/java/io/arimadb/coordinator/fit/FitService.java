@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
@@ -67,6 +68,9 @@ public interface FitService {
 
     /** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
     List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag, Consumer<String> warningListener);
+
+    /** Returns the first {@code maxCount} gaps and duplicate times of the rows that {@code series} selects. */
+    SeriesDefects listDefects(SearchRequest series, int maxCount, Consumer<String> warningListener);
 
     /** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's current rows in the fitted range. */
     List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag);

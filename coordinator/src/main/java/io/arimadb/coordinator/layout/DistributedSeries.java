@@ -115,6 +115,11 @@ final class DistributedSeries implements TableSeries {
     }
 
     @Override
+    public SeriesDefects listDefects(int maxCount) {
+        return assembler.listDefects(maxCount);
+    }
+
+    @Override
     public long getBytesRedistributed() {
         return shared.runner.context().getBytesRedistributed();
     }

@@ -1,5 +1,11 @@
 package io.arimadb.coordinator.layout;
 
+import java.util.function.IntFunction;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Comparator;
+import io.arimadb.rpc.proto.DefectQuery;
+import io.arimadb.model.readings.Defect;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -71,7 +77,9 @@ final class SeriesAssembler {
         ReadingStatistics statistics = chunks.stream()
                 .map(SelectedChunk::statistics)
                 .reduce(ReadingStatistics.EMPTY, ReadingStatistics::append);
-        statistics.check(options.onDuplicate(), columns);
+        if (request.checksRows()) {
+            statistics.check(options.onDuplicate(), columns);
+        }
         KeyReader keys = new KeyReader(
                 dispatcher,
                 context,
@@ -102,6 +110,65 @@ final class SeriesAssembler {
         return new KeyReader(dispatcher, context, createParts(GapFill.NONE))
                 .readKeys(List.of(new KeySample.Window(firstRowIndex, count)))
                 .getFirst();
+    }
+
+    /** The statistics count each chunk's defects, so only the chunks that hold the first ones are read again. */
+    SeriesDefects listDefects(int maxCount) {
+        List<Defect> defects = new ArrayList<>();
+        long gapCount = plan.statistics().gaps().count();
+        List<Long> duplicateCounts =
+                Lists.transform(chunks, chunk -> chunk.statistics.duplicates().count());
+        defects.addAll(readDefects(
+                duplicateCounts,
+                maxCount,
+                index -> ChunkReference.ofWholeChunk(chunks.get(index).reference.chunk()),
+                _ -> DefectQuery.newBuilder().setDuplicates(BlockMessages.toMessage(selectedKeys))));
+        if (gapCount > 0) {
+            List<GridStatistics> scans = scanChunks(plan.grid(), GapFill.NONE);
+            defects.addAll(readDefects(
+                    Lists.transform(scans, scan -> scan.gaps().count()),
+                    maxCount,
+                    index -> chunks.get(index).reference,
+                    index -> DefectQuery.newBuilder()
+                            .setGaps(GridMessages.toMessage(createGridSelection(plan.grid(), index), GapFill.NONE))));
+            List<GridStatistics> nonEmptyScans =
+                    scans.stream().filter(scan -> scan.readingCount() > 0).toList();
+            for (int i = 1; i < nonEmptyScans.size(); i++) {
+                long[] keys = {nonEmptyScans.get(i - 1).last().key(), nonEmptyScans.get(i).firstKey()};
+                defects.addAll(Defect.listGaps(plan.grid(), keys, keys.length, 1));
+            }
+        }
+        return new SeriesDefects(
+                defects.stream()
+                        .sorted(Comparator.comparingLong(Defect::firstKey))
+                        .limit(maxCount)
+                        .toList(),
+                gapCount,
+                duplicateCounts.stream().mapToLong(Long::longValue).sum());
+    }
+
+    /** Returns the first {@code maxCount} defects of one kind, of which the chunks have {@code counts}. */
+    private List<Defect> readDefects(
+            List<Long> counts,
+            int maxCount,
+            IntFunction<ChunkReference> toReference,
+            IntFunction<DefectQuery.Builder> toQuery) {
+        Map<Integer, Integer> limitsByChunk = new TreeMap<>();
+        for (int index = 0, remainingCount = maxCount; index < counts.size(); index++) {
+            int limit = (int) Math.min(remainingCount, counts.get(index));
+            if (limit > 0) {
+                limitsByChunk.put(index, limit);
+                remainingCount -= limit;
+            }
+        }
+        return readItems(
+                        List.copyOf(limitsByChunk.entrySet()),
+                        entry -> toReference.apply(entry.getKey()),
+                        (entry, item) -> item.setListDefects(toQuery.apply(entry.getKey()).setMaxCount(entry.getValue())))
+                .stream()
+                .flatMap(result -> result.getDefectsList().stream())
+                .map(GridMessages::toDefect)
+                .toList();
     }
 
     private List<SelectedChunk> selectRows(List<Chunk> storedChunks) {

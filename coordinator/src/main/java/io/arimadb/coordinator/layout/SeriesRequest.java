@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key with a resolved gap policy
  * @param modelGrid the grid of the model that will be applied to the series; null to infer one
+ * @param checksRows whether non-finite values and unresolved duplicates fail the request
  * @param waitTimeout how long an operation may wait for workers without progress
  * @param phaseListener told what the series is doing or waiting for, from any thread
  */
@@ -20,6 +21,7 @@ public record SeriesRequest(
         TableSnapshot snapshot,
         SeriesKey key,
         @Nullable TimeGrid modelGrid,
+        boolean checksRows,
 
         String owner,
         Duration waitTimeout,

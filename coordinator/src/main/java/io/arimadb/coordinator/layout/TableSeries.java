@@ -25,6 +25,9 @@ public interface TableSeries extends ChunkedSeries, TimedSeries, AutoCloseable {
      */
     List<WrittenBlock> writeOutputs(ChunkTask task, List<double[]> chunkInputs, Supplier<BlockTarget> targetSupplier);
 
+    /** Lists at most {@code maxCount} defects. The series must be open under {@code OnGap.IGNORE}. */
+    SeriesDefects listDefects(int maxCount);
+
     long getBytesRedistributed();
 
     /** Returns a view that is valid until this series is closed. */

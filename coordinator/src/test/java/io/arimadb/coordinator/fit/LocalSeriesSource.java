@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.layout.SeriesDefects;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -145,6 +146,11 @@ final class LocalSeriesSource implements SeriesSource {
         @Override
         public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
             return computation.get();
+        }
+
+        @Override
+        public SeriesDefects listDefects(int maxCount) {
+            return new SeriesDefects(List.of(), 0, 0);
         }
 
         @Override

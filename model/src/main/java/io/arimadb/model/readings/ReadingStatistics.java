@@ -49,7 +49,7 @@ public record ReadingStatistics(
         if (duplicates.count() > 0 && onDuplicate == OnDuplicate.ERROR) {
             throw new ArimadbException(
                     ErrorCode.INVALID_SERIES,
-                    "duplicate time %s (%s duplicated in all); %s"
+                    "duplicate time %s (%s duplicated in all; arima_gaps lists them); %s"
                             .formatted(
                                     columns.formatKey(duplicates.firstKey()),
                                     duplicates.count(),

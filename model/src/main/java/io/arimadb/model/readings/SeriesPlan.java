@@ -114,7 +114,7 @@ public record SeriesPlan(
                             statistics.getOmittedCount()));
         }
         if (statistics.missingCount() > 0) {
-            defects.add("gap after time %s (%s and %s in all, at the interval of %s)"
+            defects.add("gap after time %s (%s and %s in all, at the interval of %s; arima_gaps lists them)"
                     .formatted(
                             columns.formatKey(statistics.gaps().firstKey()),
                             formatCount(statistics.gaps().count(), "gap"),

@@ -1,5 +1,7 @@
 package io.arimadb.rpc.chunk;
 
+import io.arimadb.rpc.proto.DefectMessage;
+import io.arimadb.model.readings.Defect;
 import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.readings.BreakShift;
 import io.arimadb.model.readings.GapFill;
@@ -32,6 +34,20 @@ public final class GridMessages {
                 .setOffsetInMonth(grid.offsetInMonth())
                 .setZoneId(grid.zoneId())
                 .build();
+    }
+
+    public static DefectMessage toMessage(Defect defect) {
+        return DefectMessage.newBuilder()
+                .setIsGap(defect.kind() == Defect.Kind.GAP)
+                .setFirstKey(defect.firstKey())
+                .setLastKey(defect.lastKey())
+                .setCount(defect.count())
+                .build();
+    }
+
+    public static Defect toDefect(DefectMessage message) {
+        Defect.Kind kind = message.getIsGap() ? Defect.Kind.GAP : Defect.Kind.DUPLICATE;
+        return new Defect(kind, message.getFirstKey(), message.getLastKey(), message.getCount());
     }
 
     public static ScheduleMessage toMessage(Schedule schedule) {

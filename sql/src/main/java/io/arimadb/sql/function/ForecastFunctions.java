@@ -89,14 +89,7 @@ final class ForecastFunctions {
                             getVarianceMode(call),
                             call.scope().getContext()::sendWarning)));
 
-    record ForecastRow(ForecastStep step, PgType timeType, Object time, ZoneId timeZone) {
-        Object castTime(PgType columnType) {
-            if (columnType != timeType && columnType != PgType.TEXT) {
-                throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-            }
-            return Casts.castValue(time, timeType, columnType, timeZone);
-        }
-    }
+    record ForecastRow(ForecastStep step, long key, TimeConverter converter) {}
 
     private ForecastFunctions() {}
 
@@ -115,7 +108,7 @@ final class ForecastFunctions {
     private static RowType<ForecastRow> createRowType(PgType timeType) {
         return new RowType<ForecastRow>()
                 .withColumn("step", PgType.INT4, row -> row.step().step())
-                .withColumn("time", timeType, row -> row.castTime(timeType))
+                .withColumn("time", timeType, row -> row.converter().castKey(row.key(), timeType))
                 .withColumn("forecast", PgType.FLOAT8, row -> row.step().forecast())
                 .withColumn("std_error", PgType.FLOAT8, row -> row.step().standardError())
                 .withColumn("lower_bound", PgType.FLOAT8, row -> row.step().lowerBound())
@@ -163,15 +156,9 @@ final class ForecastFunctions {
                 getLevel(call),
                 call.findArgument("from_newest_rows", Boolean.class).orElse(false),
                 getVarianceMode(call));
-        ColumnVector times = new ColumnVector(forecast.timeColumnType());
-        forecast.steps().forEach(step -> times.appendLong(forecast.getKey(step)));
-        ZoneId timeZone = call.scope().getContext().getTimeZone();
-        return Lists.transform(
-                forecast.steps(),
-                step -> new ForecastRow(
-                        step,
-                        ColumnTypes.toPgType(times.getType()),
-                        requireNonNull(ColumnTypes.getValue(times, step.step() - 1)),
-                        timeZone));
+        var converter = new TimeConverter(forecast.timeColumnType(), call.scope().getContext().getTimeZone());
+        // A time out of range fails the call before any row is returned.
+        long[] keys = forecast.steps().stream().mapToLong(forecast::getKey).toArray();
+        return Lists.transform(forecast.steps(), step -> new ForecastRow(step, keys[step.step() - 1], converter));
     }
 }

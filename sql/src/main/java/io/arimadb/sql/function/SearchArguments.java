@@ -28,9 +28,13 @@ final class SearchArguments {
     static final Parameter VALUE_COLUMN = createRequired("value_column", PgType.TEXT);
 
     /** The time bounds are text, since their type is that of the table's time column. */
+    static final Parameter TIME_FROM = createOptional("time_from", PgType.TEXT);
+
+    static final Parameter TIME_TO = createOptional("time_to", PgType.TEXT);
+
     private static final ImmutableList<Parameter> ROW_PARAMETERS = ImmutableList.of(
-            createOptional("time_from", PgType.TEXT),
-            createOptional("time_to", PgType.TEXT),
+TIME_FROM,
+TIME_TO,
             createOptional("on_duplicate", PgType.TEXT),
             createOptional("on_gap", PgType.TEXT));
 

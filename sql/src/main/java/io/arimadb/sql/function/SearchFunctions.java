@@ -51,14 +51,18 @@ final class SearchFunctions {
     }
 
     static long submitSearch(StatementScope scope, SearchRequest request) {
-        // A fit reads only committed rows. Silently omitting the session's own writes would look like a wrong model.
-        if (scope.getContext().getTransaction().hasWritten(request.series().tableName())) {
+        checkCommitted(scope, request.series().tableName(), "a fit");
+        return scope.getFits().submitSearch(request);
+    }
+
+    /** Silently omitting the session's own writes would look like a wrong result of {@code reader}. */
+    static void checkCommitted(StatementScope scope, String tableName, String reader) {
+        if (scope.getContext().getTransaction().hasWritten(tableName)) {
             throw new ArimadbException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION,
-                    "this transaction has changed table \"%s\", but a fit reads only committed rows; COMMIT first"
-                            .formatted(request.series().tableName()));
+                    "this transaction has changed table \"%s\", but %s reads only committed rows; COMMIT first"
+                            .formatted(tableName, reader));
         }
-        return scope.getFits().submitSearch(request);
     }
 
     static List<FitRow> waitForSearch(StatementScope scope, long searchId) {

@@ -1,5 +1,8 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.rpc.proto.KeyRangeMessage;
+import io.arimadb.rpc.proto.DefectQuery;
+import io.arimadb.model.readings.Defect;
 import com.google.common.primitives.Ints;
 import io.arimadb.model.readings.BreakShift;
 import io.arimadb.model.readings.GapFill;
@@ -109,6 +112,16 @@ final class ChunkContents implements AutoCloseable {
     List<Integer> findBreakEnds(GridPlacement placement) {
         return Ints.asList(BreakShift.findBreakEnds(
                 toReadings(), GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement)));
+    }
+
+    List<Defect> listDefects(DefectQuery query) {
+        if (query.hasDuplicates()) {
+            KeyRangeMessage range = query.getDuplicates();
+            return Defect.listDuplicates(decodeKeys(), range.getFirstKey(), range.getLastKey(), query.getMaxCount());
+        }
+        GridSelection onGrid = GridMessages.toSelection(query.getGaps());
+        Readings kept = onGrid.selectReadings(toReadings());
+        return Defect.listGaps(onGrid.grid(), kept.keys(), kept.count(), query.getMaxCount());
     }
 
     ChunkValues getValues() {

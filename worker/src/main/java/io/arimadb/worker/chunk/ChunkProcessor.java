@@ -200,6 +200,9 @@ final class ChunkProcessor {
                         .subList(firstIndex, firstIndex + item.getReadKeys().getCount()));
             } else if (item.hasFindBreaks()) {
                 result.addAllBreakEnds(chunk.findBreakEnds(item.getFindBreaks()));
+            } else if (item.hasListDefects()) {
+                chunk.listDefects(item.getListDefects())
+                        .forEach(defect -> result.addDefects(GridMessages.toMessage(defect)));
             } else if (item.hasScanGrid()) {
                 result.setGridStatistics(GridMessages.toMessage(GridMessages.toSelection(item.getScanGrid())
                         .describeRows(chunk.toReadings(), GridMessages.toFill(item.getScanGrid()))));

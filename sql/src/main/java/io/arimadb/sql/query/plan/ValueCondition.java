@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.syntax.Node;
@@ -17,11 +18,19 @@ import java.util.function.Function;
 
 /** A WHERE term on one column that the workers evaluate: a comparison, BETWEEN, IS NULL, or the negation of one. */
 record ValueCondition(Function<Execution, ColumnFilter> evaluator) {
+    /** A scan holds and sends the filters once for each block. */
+    private static final int MAX_COUNT = 32;
+
     /** Removes these terms from a single-table {@code block}. */
     static List<ValueCondition> extractAll(TableSchema schema, SelectBlock block) {
-        return block.isSingleTable()
-                ? block.extractConjuncts(term -> translateTerm(term, false, schema, block))
-                : List.of();
+        AtomicInteger count = new AtomicInteger();
+        return block.extractConjuncts(term -> {
+            List<ValueCondition> conditions = block.isSingleTable() && count.get() < MAX_COUNT
+                    ? translateTerm(term, false, schema, block)
+                    : List.of();
+            count.addAndGet(conditions.size());
+            return conditions;
+        });
     }
 
     ColumnFilter evaluate(Execution execution) {

@@ -1,0 +1,7 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.model.readings.Defect;
+import java.util.List;
+
+/** The first gaps and duplicate times of a series in time order, and how many it has in all. */
+public record SeriesDefects(List<Defect> earliest, long gapCount, long duplicateCount) {}

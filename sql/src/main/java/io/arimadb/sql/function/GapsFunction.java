@@ -1,0 +1,94 @@
+package io.arimadb.sql.function;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.layout.SeriesDefects;
+import io.arimadb.model.readings.Defect;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.ColumnType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** {@code arima_gaps}, which lists the gaps and the duplicate times of a series. */
+final class GapsFunction {
+    private static final int MAX_ROW_COUNT = 100_000;
+    private static final Parameter MAX_ROWS = Parameter.createOptional("max_rows", PgType.INT4);
+
+    static final SqlFunction<Row> GAPS = new SqlFunction<>(
+            "arima_gaps",
+            List.of(
+                    SearchArguments.SOURCE_TABLE,
+                    SearchArguments.VALUE_COLUMN,
+                    SearchArguments.TIME_FROM,
+                    SearchArguments.TIME_TO,
+                    MAX_ROWS),
+            createRowType(PgType.TEXT),
+            GapsFunction::listRows,
+            call -> createRowType(ColumnTypes.toPgType(getKeyType(call))));
+
+    record Row(Defect defect, TimeConverter converter) {
+        long getCount(Defect.Kind kind) {
+            return defect.kind() == kind ? defect.count() : 0;
+        }
+    }
+
+    private GapsFunction() {}
+
+    private static RowType<Row> createRowType(PgType timeType) {
+        return new RowType<Row>()
+                .withColumn("kind", PgType.TEXT, row -> Ascii.toLowerCase(row.defect.kind().name()))
+                .withColumn("first_time", timeType, row -> row.converter.castKey(row.defect.firstKey(), timeType))
+                .withColumn("last_time", timeType, row -> row.converter.castKey(row.defect.lastKey(), timeType))
+                .withColumn("missing_count", PgType.INT8, row -> row.getCount(Defect.Kind.GAP))
+                .withColumn("reading_count", PgType.INT8, row -> row.getCount(Defect.Kind.DUPLICATE));
+    }
+
+    private static ColumnType getKeyType(FunctionCall call) {
+        String tableName = call.getArgument(SearchArguments.SOURCE_TABLE.name(), String.class);
+        return call.scope().getTables().getTable(tableName).schema().getTimeColumn().type();
+    }
+
+    private static List<Row> listRows(FunctionCall call) {
+        StatementScope scope = call.scope();
+        Optional<Integer> maxRows = call.findArgument(MAX_ROWS.name(), Integer.class);
+        int maxCount = maxRows.orElse(MAX_ROW_COUNT);
+        if (maxCount < 1 || maxCount > MAX_ROW_COUNT) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "max_rows is %d, but must be from 1 to %d".formatted(maxCount, MAX_ROW_COUNT));
+        }
+        // The times on the grid are the same whichever reading stands for a duplicate time.
+        Map<String, Object> arguments = new HashMap<>(call.arguments());
+        arguments.put("on_duplicate", "min");
+        SearchRequest series = SearchArguments.createRequest(new FunctionCall(scope, arguments), "(0,0,0)");
+        SearchFunctions.checkCommitted(scope, series.series().tableName(), "arima_gaps");
+        var converter = new TimeConverter(getKeyType(call), scope.getContext().getTimeZone());
+        SeriesDefects defects = scope.computeRows(
+                "a list of gaps",
+                maxCount,
+                () -> scope.getFits().listDefects(series, maxCount, scope.getContext()::sendWarning));
+        if (defects.gapCount() + defects.duplicateCount() > maxCount) {
+            String totals = "the series has %d gaps and %d duplicate times"
+                    .formatted(defects.gapCount(), defects.duplicateCount());
+            if (maxRows.isEmpty()) {
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "%s, but arima_gaps lists at most %d; narrow time_from and time_to, or set max_rows to list the earliest"
+                                .formatted(totals, MAX_ROW_COUNT));
+            }
+            scope.getContext().sendNotice("%s; these are the earliest %d".formatted(totals, maxCount));
+        }
+        return Lists.transform(defects.earliest(), defect -> new Row(defect, converter));
+    }
+}

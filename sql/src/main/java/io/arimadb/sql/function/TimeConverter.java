@@ -1,0 +1,25 @@
+package io.arimadb.sql.function;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.type.Casts;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import java.time.ZoneId;
+
+/** Converts keys for a result column that has a table's time type, or is text if the statement was prepared without it. */
+record TimeConverter(ColumnType keyType, ZoneId timeZone) {
+    Object castKey(long key, PgType columnType) {
+        PgType timeType = ColumnTypes.toPgType(keyType);
+        if (columnType != timeType && columnType != PgType.TEXT) {
+            throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        ColumnVector keys = new ColumnVector(keyType);
+        keys.appendLong(key);
+        return Casts.castValue(requireNonNull(ColumnTypes.getValue(keys, 0)), timeType, columnType, timeZone);
+    }
+}
