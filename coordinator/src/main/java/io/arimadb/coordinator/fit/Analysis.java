@@ -104,8 +104,11 @@ final class Analysis {
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
         };
         // A list of gaps needs no summary of them, only the reason why there can be none.
-        boolean needsWarning = !request.hasMaxDefectCount() || series.getPlan().grid().kind() == TimeGrid.Kind.NONE;
-        return response.toBuilder().setWarning(needsWarning ? series.getPlan().warning() : "").build();
+        boolean needsWarning =
+                !request.hasMaxDefectCount() || series.getPlan().grid().kind() == TimeGrid.Kind.NONE;
+        return response.toBuilder()
+                .setWarning(needsWarning ? series.getPlan().warning() : "")
+                .build();
     }
 
     private <T> T callWithFilterMemory(TableSeries series, Supplier<T> action) {
@@ -184,7 +187,8 @@ final class Analysis {
     private TableSeries openSeries(TableSnapshot table, long lastKey) {
         SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
-        return seriesSource.open(new SeriesRequest(table, key, modelGrid, !request.hasMaxDefectCount(), getOwnerName(), waitTimeout, _ -> {}));
+        return seriesSource.open(new SeriesRequest(
+                table, key, modelGrid, !request.hasMaxDefectCount(), getOwnerName(), waitTimeout, _ -> {}));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

@@ -1,8 +1,8 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.coordinator.layout.SeriesDefects;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Accuracy;
 import io.arimadb.model.forecast.BacktestResult;

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.coordinator.layout.SeriesDefects;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
@@ -11,6 +10,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
@@ -232,7 +232,8 @@ public final class CatalogFitService implements FitService {
     @Override
     public SeriesDefects listDefects(SearchRequest series, int maxCount, Consumer<String> warningListener) {
         return AnalysisResults.toDefects(
-                runAnalysis(buildSeriesAnalysis(series).setMaxDefectCount(maxCount), warningListener).getDefects());
+                runAnalysis(buildSeriesAnalysis(series).setMaxDefectCount(maxCount), warningListener)
+                        .getDefects());
     }
 
     @Override

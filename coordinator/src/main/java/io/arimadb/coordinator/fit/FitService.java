@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;

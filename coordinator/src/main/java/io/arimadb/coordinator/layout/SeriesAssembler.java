@@ -1,11 +1,5 @@
 package io.arimadb.coordinator.layout;
 
-import java.util.function.IntFunction;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Comparator;
-import io.arimadb.rpc.proto.DefectQuery;
-import io.arimadb.model.readings.Defect;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -14,6 +8,7 @@ import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.pass.ChunkSequence;
+import io.arimadb.model.readings.Defect;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.GridStatistics;
@@ -29,14 +24,19 @@ import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.DefectQuery;
 import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -134,7 +134,9 @@ final class SeriesAssembler {
             List<GridStatistics> nonEmptyScans =
                     scans.stream().filter(scan -> scan.readingCount() > 0).toList();
             for (int i = 1; i < nonEmptyScans.size(); i++) {
-                long[] keys = {nonEmptyScans.get(i - 1).last().key(), nonEmptyScans.get(i).firstKey()};
+                long[] keys = {
+                    nonEmptyScans.get(i - 1).last().key(), nonEmptyScans.get(i).firstKey()
+                };
                 defects.addAll(Defect.listGaps(plan.grid(), keys, keys.length, 1));
             }
         }
@@ -164,7 +166,8 @@ final class SeriesAssembler {
         return readItems(
                         List.copyOf(limitsByChunk.entrySet()),
                         entry -> toReference.apply(entry.getKey()),
-                        (entry, item) -> item.setListDefects(toQuery.apply(entry.getKey()).setMaxCount(entry.getValue())))
+                        (entry, item) -> item.setListDefects(
+                                toQuery.apply(entry.getKey()).setMaxCount(entry.getValue())))
                 .stream()
                 .flatMap(result -> result.getDefectsList().stream())
                 .map(GridMessages::toDefect)

@@ -183,8 +183,9 @@ final class AggregationJob implements Job {
 
         @Override
         public long getHedgeDelayNanos(long elapsedNanos) {
-            long valueCount = requestBlocks.stream().mapToLong(BlockEntry::rowCount).sum()
-                    * (template.getColumnIndexesCount() + template.getFiltersCount());
+            long valueCount =
+                    requestBlocks.stream().mapToLong(BlockEntry::rowCount).sum()
+                            * (template.getColumnIndexesCount() + template.getFiltersCount());
             return workerId == NO_WORKER
                     ? NO_HEDGE
                     : BlockClient.HEDGE_DELAY.toNanos() + HEDGE_NANOS_PER_VALUE * valueCount;

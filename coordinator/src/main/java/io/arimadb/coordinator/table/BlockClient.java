@@ -52,11 +52,7 @@ public record BlockClient(WorkerDirectory directory, Membership membership) {
                     ErrorCode.UNAVAILABLE, "a block is unreachable: workers " + replicas + " are down");
         }
         Collections.shuffle(liveReplicas, getScheduler().getRandom());
-        return getScheduler()
-                .callAnyWorker(
-                        liveReplicas,
-                        HEDGE_DELAY,
-                        workerId -> method.apply(getReadStub(workerId)));
+        return getScheduler().callAnyWorker(liveReplicas, HEDGE_DELAY, workerId -> method.apply(getReadStub(workerId)));
     }
 
     WrittenBlock writeBlock(EncodedBlock block, BlockTarget target) {

@@ -1,8 +1,8 @@
 package io.arimadb.coordinator.table;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.rpc.block.BlockMessages;
@@ -100,7 +100,9 @@ final class BlockScan {
         nextPage = new FutureTask<>(() -> Blocking.callWithPermit(fetchPermits, () -> {
             ScanBlockResponse response = reader.readBlock(block, stub -> stub.scanBlock(pageRequest));
             return new Page(
-                    RowBatchCodec.decode(response.getRows().toByteArray()), response.getNextOffset(), response.getRemainingRowCount() == 0);
+                    RowBatchCodec.decode(response.getRows().toByteArray()),
+                    response.getNextOffset(),
+                    response.getRemainingRowCount() == 0);
         }));
         Thread.startVirtualThread(nextPage);
     }

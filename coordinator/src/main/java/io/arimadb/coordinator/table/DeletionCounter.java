@@ -45,7 +45,8 @@ final class DeletionCounter {
 
     private long countCutRows(List<BlockEntry> blocks) {
         try {
-            return TableAggregator.aggregateRows(reader, blocks, List.of(), List.of()).rowCount();
+            return TableAggregator.aggregateRows(reader, blocks, List.of(), List.of())
+                    .rowCount();
         } catch (ArimadbException e) {
             if (!e.isRetryable()) {
                 throw e;

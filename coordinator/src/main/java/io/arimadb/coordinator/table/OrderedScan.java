@@ -51,7 +51,8 @@ final class OrderedScan implements PagedScan {
         List<Integer> columnIndexes = new ArrayList<>(request.columnIndexes());
         columnIndexes.add(schema.timeColumnIndex());
         output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
-        var pageRequest = new ScanRequest(request.tableName(), columnIndexes, range, request.filters(), request.order(), request.limit());
+        var pageRequest = new ScanRequest(
+                request.tableName(), columnIndexes, range, request.filters(), request.order(), request.limit());
         unreachedBlocks = new BlockQueue(
                 ImmutableList.sortedCopyOf(Comparator.comparingLong(this::getFirstRank), reader.listBlocks()),
                 block -> new BlockScan(reader, block, pageRequest, fetchPermits));

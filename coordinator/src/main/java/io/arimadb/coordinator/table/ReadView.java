@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.storage.ColumnFilter;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import java.util.List;
 import java.util.Optional;

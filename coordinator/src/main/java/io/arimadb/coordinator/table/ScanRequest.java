@@ -11,7 +11,13 @@ import java.util.List;
  * @param filters a row must pass all of them
  * @param limit the maximum number of rows, or {@link #NO_LIMIT}
  */
-public record ScanRequest(String tableName, List<Integer> columnIndexes, KeyRange range, List<ColumnFilter> filters, RowOrder order, long limit) {
+public record ScanRequest(
+        String tableName,
+        List<Integer> columnIndexes,
+        KeyRange range,
+        List<ColumnFilter> filters,
+        RowOrder order,
+        long limit) {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 
     public ScanRequest(String tableName, List<Integer> columnIndexes, KeyRange range, RowOrder order, long limit) {

@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.storage.ColumnFilter;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.List;
@@ -58,7 +58,8 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
-    public Aggregates aggregateRows(String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
+    public Aggregates aggregateRows(
+            String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
         TableReader reader = openReader(tableName, KeyRangeSet.of(range));
         return TableAggregator.aggregateRows(reader, reader.listBlocks(), filters, columnIndexes);
     }

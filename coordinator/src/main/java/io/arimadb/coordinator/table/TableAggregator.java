@@ -1,31 +1,17 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.storage.ColumnFilter;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
-import io.arimadb.rpc.proto.AggregateBlocksResponse;
 import io.arimadb.rpc.proto.BlockAggregate;
-import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.ColumnAggregate;
-import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Has the workers aggregate each block, and combines their results. */
 final class TableAggregator {

@@ -1,12 +1,12 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.coordinator.layout.SeriesDefects;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;

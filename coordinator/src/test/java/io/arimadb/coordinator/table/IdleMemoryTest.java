@@ -1,8 +1,5 @@
 package io.arimadb.coordinator.table;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.ColumnFilter;
 import static io.arimadb.coordinator.table.InProcessCluster.waitUntil;
 import static io.arimadb.coordinator.table.TestTables.createRows;
 import static io.arimadb.coordinator.table.TestTables.createTable;
@@ -17,7 +14,9 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scans and transactions under a budget that is nearly full. */
 class IdleMemoryTest {
@@ -92,8 +91,8 @@ class IdleMemoryTest {
             List<TestTables.Row> expectedRows = readRows(view, table, KeyRange.ALL, order, ScanRequest.NO_LIMIT);
             assertThat(expectedRows).hasSize(120_000);
             expectedRows.removeIf(row -> !selectedKeys.contains(row.key()));
-            try (RowCursor scan =
-                    view.scanRows(new ScanRequest(table, List.of(0, 1), KeyRange.ALL, filters, order, ScanRequest.NO_LIMIT))) {
+            try (RowCursor scan = view.scanRows(
+                    new ScanRequest(table, List.of(0, 1), KeyRange.ALL, filters, order, ScanRequest.NO_LIMIT))) {
                 waitUntil(() -> getWorkBytes() == BLOCK_STATE_BYTES);
                 for (RowBatch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
                     for (int index = 0; index < batch.getRowCount(); index++) {

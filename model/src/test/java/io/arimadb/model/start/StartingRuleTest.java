@@ -56,6 +56,12 @@ class StartingRuleTest {
                 chunked.coefficients(),
                 fitSequential(values, order, chunkCount).coefficients(),
                 TOLERANCE);
+        // Without differencing, a twice integrated series is so ill-conditioned that the chunks' rounding moves its
+        // fit.
+        if (d < 2) {
+            assertRelativelyClose(
+                    order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
+        }
     }
 
     @Test

@@ -1,10 +1,9 @@
 package io.arimadb.rpc.block;
 
-import io.arimadb.storage.ColumnFilter;
-import io.arimadb.rpc.proto.ColumnFilterMessage;
 import com.google.common.collect.Lists;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
+import io.arimadb.rpc.proto.ColumnFilterMessage;
 import io.arimadb.rpc.proto.CommitOrderMessage;
 import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
@@ -12,6 +11,7 @@ import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;

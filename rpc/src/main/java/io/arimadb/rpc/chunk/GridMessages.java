@@ -1,9 +1,8 @@
 package io.arimadb.rpc.chunk;
 
-import io.arimadb.rpc.proto.DefectMessage;
-import io.arimadb.model.readings.Defect;
 import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.readings.BreakShift;
+import io.arimadb.model.readings.Defect;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.GridStatistics;
@@ -12,6 +11,7 @@ import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.SpacingRuns;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.proto.BreakShiftMessage;
+import io.arimadb.rpc.proto.DefectMessage;
 import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.GapFillMessage;
 import io.arimadb.rpc.proto.GridPlacement;

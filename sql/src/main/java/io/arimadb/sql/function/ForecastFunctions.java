@@ -1,10 +1,6 @@
 package io.arimadb.sql.function;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitFilter;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.Forecast;
@@ -18,11 +14,8 @@ import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
-import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
-import io.arimadb.storage.ColumnVector;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -156,7 +149,8 @@ final class ForecastFunctions {
                 getLevel(call),
                 call.findArgument("from_newest_rows", Boolean.class).orElse(false),
                 getVarianceMode(call));
-        var converter = new TimeConverter(forecast.timeColumnType(), call.scope().getContext().getTimeZone());
+        var converter = new TimeConverter(
+                forecast.timeColumnType(), call.scope().getContext().getTimeZone());
         // A time out of range fails the call before any row is returned.
         long[] keys = forecast.steps().stream().mapToLong(forecast::getKey).toArray();
         return Lists.transform(forecast.steps(), step -> new ForecastRow(step, keys[step.step() - 1], converter));

@@ -23,7 +23,7 @@ public final class Functions {
                     DiagnosticFunctions.RESIDUAL_ACF,
                     DiagnosticFunctions.LJUNG_BOX,
                     DiagnosticFunctions.ROOTS,
-GapsFunction.GAPS,
+                    GapsFunction.GAPS,
                     GenerateFunction.GENERATE,
                     MadlibFunctions.TRAIN,
                     MadlibFunctions.FORECAST,

@@ -47,7 +47,10 @@ final class GapsFunction {
 
     private static RowType<Row> createRowType(PgType timeType) {
         return new RowType<Row>()
-                .withColumn("kind", PgType.TEXT, row -> Ascii.toLowerCase(row.defect.kind().name()))
+                .withColumn(
+                        "kind",
+                        PgType.TEXT,
+                        row -> Ascii.toLowerCase(row.defect.kind().name()))
                 .withColumn("first_time", timeType, row -> row.converter.castKey(row.defect.firstKey(), timeType))
                 .withColumn("last_time", timeType, row -> row.converter.castKey(row.defect.lastKey(), timeType))
                 .withColumn("missing_count", PgType.INT8, row -> row.getCount(Defect.Kind.GAP))
@@ -56,7 +59,12 @@ final class GapsFunction {
 
     private static ColumnType getKeyType(FunctionCall call) {
         String tableName = call.getArgument(SearchArguments.SOURCE_TABLE.name(), String.class);
-        return call.scope().getTables().getTable(tableName).schema().getTimeColumn().type();
+        return call.scope()
+                .getTables()
+                .getTable(tableName)
+                .schema()
+                .getTimeColumn()
+                .type();
     }
 
     private static List<Row> listRows(FunctionCall call) {

@@ -33,10 +33,7 @@ final class SearchArguments {
     static final Parameter TIME_TO = createOptional("time_to", PgType.TEXT);
 
     private static final ImmutableList<Parameter> ROW_PARAMETERS = ImmutableList.of(
-TIME_FROM,
-TIME_TO,
-            createOptional("on_duplicate", PgType.TEXT),
-            createOptional("on_gap", PgType.TEXT));
+            TIME_FROM, TIME_TO, createOptional("on_duplicate", PgType.TEXT), createOptional("on_gap", PgType.TEXT));
 
     /** These parameters keep their positions, so that no positional argument silently gets another meaning. */
     private static final ImmutableMap<String, String> REMOVAL_ADVICE = ImmutableMap.of(

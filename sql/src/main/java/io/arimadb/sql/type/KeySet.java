@@ -1,6 +1,5 @@
 package io.arimadb.sql.type;
 
-import io.arimadb.storage.ColumnFilter;
 import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -8,6 +7,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -33,7 +33,8 @@ class GapsFunctionTest extends SqlTestBase {
                 CREATE TABLE t AS SELECT (date '2020-01-01' + i * interval '1 month')::date - 1 AS ts, i AS value
                 FROM generate_series(0, 40) i WHERE i NOT IN (2, 3)""");
 
-        assertThat(queryRows("SELECT * FROM arima_gaps('t', 'value')")).containsExactly("gap|2020-02-29|2020-03-31|2|0");
+        assertThat(queryRows("SELECT * FROM arima_gaps('t', 'value')"))
+                .containsExactly("gap|2020-02-29|2020-03-31|2|0");
     }
 
     @Test
@@ -49,7 +50,10 @@ class GapsFunctionTest extends SqlTestBase {
         execute("CREATE TABLE t AS SELECT (i * i * i)::bigint AS ts, i AS value FROM generate_series(1, 200) i");
 
         try (var statement = connection.createStatement()) {
-            assertThat(statement.executeQuery("SELECT * FROM arima_gaps('t', 'value')").next()).isFalse();
+            assertThat(statement
+                            .executeQuery("SELECT * FROM arima_gaps('t', 'value')")
+                            .next())
+                    .isFalse();
             assertThat(statement.getWarnings().getMessage()).contains("no regular interval");
         }
     }

@@ -83,6 +83,7 @@ class SearchFunctionsTest extends SqlTestBase {
         String sql =
                 "SELECT * FROM arima_fit('dropped_source', 'value', '(1,0,0)', time_from => 100, request_id => 'dropped')";
         List<String> fits = queryRows(sql);
+        assertThat(fits).singleElement().asString().endsWith("|f");
         execute("DROP TABLE dropped_source");
         // Only the last column, source_table_dropped, changes.
         assertThat(queryRows(sql)).containsExactly(fits.getFirst().replaceFirst("\\|f$", "|t"));

@@ -1,17 +1,17 @@
 package io.arimadb.sql.query;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.sql.Types;
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.sql.SqlTestBase;
+import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No pushdown changes a result: each query gives the same rows when a subquery hides the table from it. */
@@ -43,11 +43,30 @@ class PushdownEquivalenceTest extends SqlTestBase {
             SET TIME ZONE 'Europe/Berlin'""";
 
     private static final List<String> NUMBERS = List.of(
-            "0", "'0'", "'-0'::float8", "0.1", "'0.1'", "0.1::real", "0.1::float8", "-2.5", "16777217",
-            "9007199254740993", "9007199254740992::float8", "'NaN'::real", "'-Infinity'::float8", "NULL::int", "'1'::text", "true");
+            "0",
+            "'0'",
+            "'-0'::float8",
+            "0.1",
+            "'0.1'",
+            "0.1::real",
+            "0.1::float8",
+            "-2.5",
+            "16777217",
+            "9007199254740993",
+            "9007199254740992::float8",
+            "'NaN'::real",
+            "'-Infinity'::float8",
+            "NULL::int",
+            "'1'::text",
+            "true");
 
     private static final List<String> TIMES = List.of(
-            "'2024-03-31'", "date '2024-03-31'", "timestamp '2024-03-31 02:45'", "timestamptz '2024-03-31 03:15+02'", "NULL::date", "1");
+            "'2024-03-31'",
+            "date '2024-03-31'",
+            "timestamp '2024-03-31 02:45'",
+            "timestamptz '2024-03-31 03:15+02'",
+            "NULL::date",
+            "1");
 
     @ParameterizedTest
     @ValueSource(
@@ -84,7 +103,13 @@ class PushdownEquivalenceTest extends SqlTestBase {
     void comparesEdgeValuesAsTheQueryEngineDoes(String column) throws SQLException {
         execute(EDGE_VALUES);
         for (String operand : column.equals("day") || column.equals("local") ? TIMES : NUMBERS) {
-            for (String form : List.of("%s = %s", "%s <> %s", "%s < %s", "%s <= %s", "%2$s < %1$s", "%s NOT BETWEEN (CASE WHEN false THEN %2$s END) AND %2$s")) {
+            for (String form : List.of(
+                    "%s = %s",
+                    "%s <> %s",
+                    "%s < %s",
+                    "%s <= %s",
+                    "%2$s < %1$s",
+                    "%s NOT BETWEEN (CASE WHEN false THEN %2$s END) AND %2$s")) {
                 String condition = form.formatted(column, operand);
                 assertThat(selectTimes("t", condition)).as(condition).isEqualTo(selectTimes(HIDDEN_TABLE, condition));
             }

@@ -1,10 +1,8 @@
 package io.arimadb.sql.query;
 
-import java.util.stream.Collectors;
-import com.google.common.collect.Lists;
-import io.arimadb.storage.ColumnFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -17,6 +15,7 @@ import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.engine.DuckDbQueryEngine;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
@@ -30,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,13 +169,15 @@ class PushdownTest {
                             request.columnIndexes(),
                             formatRange(request.range()),
                             request.order(),
-                            formatBound(request.limit()), formatFilters(request.filters())));
+                            formatBound(request.limit()),
+                            formatFilters(request.filters())));
             openResourceCount++;
             return this;
         }
 
         @Override
-        public Aggregates aggregateRows(String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
+        public Aggregates aggregateRows(
+                String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
             requests.add("aggregate %s %s%s".formatted(columnIndexes, formatRange(range), formatFilters(filters)));
             return new Aggregates(
                     100, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(100, 100.0, 100L, 100L)));
@@ -193,10 +195,11 @@ class PushdownTest {
 
         private static String formatFilters(List<ColumnFilter> filters) {
             return filters.stream()
-                    .map(filter -> " where %d in %s%s".formatted(
-                            filter.columnIndex(),
-                            Lists.transform(filter.ranks().ranges(), RecordingSession::formatRange),
-                            filter.matchesNull() ? " or null" : ""))
+                    .map(filter -> " where %d in %s%s"
+                            .formatted(
+                                    filter.columnIndex(),
+                                    Lists.transform(filter.ranks().ranges(), RecordingSession::formatRange),
+                                    filter.matchesNull() ? " or null" : ""))
                     .collect(Collectors.joining());
         }
 

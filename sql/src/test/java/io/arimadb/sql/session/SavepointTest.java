@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Savepoints and REPEATABLE READ. */
@@ -172,6 +173,26 @@ class SavepointTest extends SqlTestBase {
             execute("COMMIT");
             assertThat(queryRows("SELECT ts FROM t ORDER BY 1")).containsExactly("4", "10");
         }
+    }
+
+    /** The DELETE is the first statement, so it takes the snapshot itself. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM t WHERE ts = 3; INSERT INTO t VALUES (3, 11) | 11
+            INSERT INTO t VALUES (3, 11)                             | 10 11
+            DELETE FROM t WHERE ts = 3                               | ''
+            TRUNCATE t                                               | ''
+            """)
+    void replacementInRepeatableReadLosesNoConcurrentWrite(String concurrentSql, String expectedValues)
+            throws SQLException {
+        execute("CREATE TABLE t (ts bigint, value integer); INSERT INTO t VALUES (3, 10)");
+        try (Connection writer = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE ts = 3; INSERT INTO t VALUES (3, 12)");
+            execute(writer, concurrentSql);
+            assertSqlError("40001", () -> execute("COMMIT"));
+        }
+        assertThat(String.join(" ", queryRows("SELECT value FROM t ORDER BY 1")))
+                .isEqualTo(expectedValues);
     }
 
     @Test

@@ -1,17 +1,17 @@
 package io.arimadb.storage.block;
 
-import java.util.function.Function;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Arrays;
-import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.PageCodec;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Iterates in small batches over the rows of a block whose keys are in a range and not deleted. Not thread-safe. */
 public final class BlockCursor {

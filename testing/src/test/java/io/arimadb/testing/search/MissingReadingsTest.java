@@ -34,7 +34,7 @@ import java.util.Random;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cluster's answers on series with gaps and irregular times. The model's tests compare its own with R's. */
 class MissingReadingsTest {
@@ -45,11 +45,11 @@ class MissingReadingsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {8, 500, 100_000})
-    void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows) throws Exception {
+    @CsvSource({"8, DRAW", "500, DRAW", "100000, DRAW", "8, BRIDGE", "500, BRIDGE"})
+    void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows, OnGap onGap) throws Exception {
         Readings readings = generateIrregularReadings();
         long lastKey = readings.keys()[5000];
-        Readings.Series fitted = select(readings, lastKey, OnGap.DRAW);
+        Readings.Series fitted = select(readings, lastKey, onGap);
         Order order = Order.of(1, 1, 1);
         FittedModel model = fitted.plan()
                 .adjustRowCount(Estimator.fitSequential(
@@ -66,7 +66,7 @@ class MissingReadingsTest {
             Result fit = query(
                     session,
                     "SELECT fit_id, row_count, log_likelihood FROM arima_fit('%s', 'value', '(1,1,1)', time_to => "
-                            + lastKey + ")");
+                            + lastKey + (onGap == OnGap.DRAW ? ")" : ", on_gap => 'bridge')"));
             String fitId = fit.values.getFirst();
 
             assertThat(fit.warnings).containsOnlyOnce(fitted.plan().warning());
@@ -75,6 +75,11 @@ class MissingReadingsTest {
             assertThat(fit.toDoubles()[2]).isCloseTo(model.getLogLikelihood(), withinPercentage(1e-6));
             List<ForecastStep> steps = computeForecast(model, early);
             assertColumn(session, "upper_bound FROM arima_forecast(" + fitId + ", 9)", steps, ForecastStep::upperBound);
+            assertColumn(
+                    session,
+                    "upper_bound FROM arima_forecast(" + fitId + ", 9, variance => 'pooled')",
+                    Forecaster.forecastFromEnd(model, early, 9, 0.95).steps(),
+                    ForecastStep::upperBound);
             assertColumn(
                     session,
                     "upper_bound FROM arima_forecast(" + fitId + ", 9, from_newest_rows => true)",

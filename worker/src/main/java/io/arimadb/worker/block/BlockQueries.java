@@ -1,12 +1,12 @@
 package io.arimadb.worker.block;
 
-import io.arimadb.storage.ColumnFilter;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
 import io.arimadb.rpc.proto.BlockAggregate;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;

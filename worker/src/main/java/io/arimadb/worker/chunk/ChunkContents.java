@@ -1,10 +1,8 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.rpc.proto.KeyRangeMessage;
-import io.arimadb.rpc.proto.DefectQuery;
-import io.arimadb.model.readings.Defect;
 import com.google.common.primitives.Ints;
 import io.arimadb.model.readings.BreakShift;
+import io.arimadb.model.readings.Defect;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GapSampler;
 import io.arimadb.model.readings.GridSelection;
@@ -17,7 +15,9 @@ import io.arimadb.model.series.ChunkValues;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkDescription;
+import io.arimadb.rpc.proto.DefectQuery;
 import io.arimadb.rpc.proto.GridPlacement;
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.GridSorter.FullGrid;
 import io.arimadb.storage.codec.ByteReader;

@@ -1,7 +1,5 @@
 package io.arimadb.worker.block;
 
-import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.ColumnFilter;
 import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,9 +13,11 @@ import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.codec.RowBatchCodec;
@@ -87,7 +87,8 @@ class BlockQueriesTest {
 
     @Test
     void filteredScanLimitsTheMatchesAndReturnsTheOffsetAfterTheLast() {
-        var filter = new ColumnFilter(0, KeyRangeSet.of(new KeyRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
+        var filter =
+                new ColumnFilter(0, KeyRangeSet.of(new KeyRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
         var request = ScanBlockRequest.newBuilder()
                 .setBlock(BLOCK)
                 .setTombstones(TOMBSTONES)
@@ -99,7 +100,9 @@ class BlockQueriesTest {
 
         ScanBlockResponse first = servers.createStub(0).scanBlock(request.build());
         ScanBlockResponse second = servers.createStub(0)
-                .scanBlock(request.clearSkippedMatchCount().setOffset(first.getNextOffset()).build());
+                .scanBlock(request.clearSkippedMatchCount()
+                        .setOffset(first.getNextOffset())
+                        .build());
 
         assertThat(decodeFirstColumn(first)).containsExactly(ROW_COUNT - 2, NAN_KEY);
         assertThat(decodeFirstColumn(second)).containsExactly(NULL_KEY);

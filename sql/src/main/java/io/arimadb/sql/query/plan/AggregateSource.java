@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.storage.ColumnFilter;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -18,6 +17,7 @@ import io.arimadb.sql.query.translate.SqlType;
 import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import java.math.BigInteger;

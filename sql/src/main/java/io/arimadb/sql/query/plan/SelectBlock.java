@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.plan;
 
-import java.util.function.Function;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 

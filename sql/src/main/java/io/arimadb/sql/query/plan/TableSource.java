@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.storage.ColumnFilter;
 import com.google.common.math.LongMath;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -12,6 +11,7 @@ import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.translate.SqlType;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
+import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
@@ -22,7 +22,12 @@ import java.util.List;
  * @param limitTerms the LIMIT and OFFSET whose sum bounds the rows needed; empty if all rows are
  */
 record TableSource(
-        String tableName, TableSchema schema, KeyCondition condition, List<ValueCondition> valueConditions, RowOrder order, List<Constant> limitTerms)
+        String tableName,
+        TableSchema schema,
+        KeyCondition condition,
+        List<ValueCondition> valueConditions,
+        RowOrder order,
+        List<Constant> limitTerms)
         implements Source {
     @Override
     public List<ResultColumn> getColumns() {
@@ -55,7 +60,8 @@ record TableSource(
                 Math.min(limit, tables.getTable(tableName).storedRowCount()),
                 columnIndexes -> Scan.ofBatches(
                         order == RowOrder.DESCENDING ? ranges.reversed() : ranges,
-                        range -> tables.scanRows(new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
+                        range -> tables.scanRows(
+                                new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
     }
 
     List<ColumnFilter> evaluateFilters(Execution execution) {

@@ -1,19 +1,19 @@
 package io.arimadb.sql.query.plan;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.KeySet;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
-import io.arimadb.sql.type.KeySet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A WHERE term on one column that the workers evaluate: a comparison, BETWEEN, IS NULL, or the negation of one. */
@@ -80,11 +80,12 @@ record ValueCondition(Function<Execution, ColumnFilter> evaluator) {
         // The translator reports an operand of the wrong type.
         if (comparisons.isEmpty()
                 || !comparisons.stream()
-                        .allMatch(comparison -> isComparable(column, comparison.operand().type()))) {
+                        .allMatch(comparison ->
+                                isComparable(column, comparison.operand().type()))) {
             return List.of();
         }
-        return List.of(new ValueCondition(execution ->
-                new ColumnFilter(columnIndex, findRanks(type, comparisons, isNegated, execution), false)));
+        return List.of(new ValueCondition(
+                execution -> new ColumnFilter(columnIndex, findRanks(type, comparisons, isNegated, execution), false)));
     }
 
     private static boolean isComparable(Column column, PgType operandType) {
