@@ -62,8 +62,9 @@ final class BlockSliceReader {
         return response.build();
     }
 
+    /** Has a queue of its own, so that the peers do not wait for this worker's sorts. */
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
-        return executor.call(request.getQueueKey(), () -> sliceBlocks(request, lease));
+        return executor.call(request.getQueueKey() + ":(sending)", () -> sliceBlocks(request, lease));
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */

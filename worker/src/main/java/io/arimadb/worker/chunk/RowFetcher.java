@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.ArimadbException;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
@@ -17,12 +19,9 @@ import java.util.function.Supplier;
 /** Fetches key ranges from other workers' blocks, directly or through relays, and hedges on other replicas. */
 final class RowFetcher {
     private static final int MAX_CONCURRENT_FETCHES = 8;
-    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
-    private static final int HEDGE_LATENCY_FACTOR = 5;
 
     private final ChunkClient peers;
-    /** A moving average, so that a busy network does not cause hedges. */
-    private final AtomicLong latencyNanos = new AtomicLong(MIN_HEDGE_DELAY_NANOS);
+    private final SourceLatencies latencies = new SourceLatencies(Ticker.systemTicker());
 
     RowFetcher(ChunkClient peers) {
         this.peers = peers;
@@ -58,12 +57,23 @@ final class RowFetcher {
     private FetchRowsResponse fetchDirectly(FetchRowsRequest template, BlockSource source, BufferLease lease) {
         FetchRowsRequest request =
                 template.toBuilder().addAllBlocks(source.getBlocksList()).build();
+        return peers.getScheduler()
+                .callAnyWorker(
+                        latencies.orderSources(source.getWorkerIdsList()),
+                        latencies.getHedgeDelay(),
+                        workerId -> fetchFromWorker(workerId, request, lease));
+    }
+
+    private FetchRowsResponse fetchFromWorker(int workerId, FetchRowsRequest request, BufferLease lease) {
         long startNanos = System.nanoTime();
-        FetchRowsResponse response = peers.callAny(
-                source.getWorkerIdsList(), getHedgeDelay(), stub -> new RowsMarshaller(lease).fetchRows(stub, request));
-        latencyNanos.accumulateAndGet(
-                System.nanoTime() - startNanos, (average, latest) -> average + (latest - average) / 16);
-        return response;
+        try {
+            FetchRowsResponse response = peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request));
+            latencies.recordLatency(workerId, System.nanoTime() - startNanos);
+            return response;
+        } catch (ArimadbException e) {
+            latencies.recordLowerBound(workerId, System.nanoTime() - startNanos);
+            throw e;
+        }
     }
 
     private FetchRowsResponse fetchThroughRelay(
@@ -76,10 +86,6 @@ final class RowFetcher {
                 () -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)),
                 () -> fetchRows(template, sources, lease));
         // The relay gets the time to hedge by itself first.
-        return peers.getScheduler().callAnyTarget(routes, getHedgeDelay().multipliedBy(3), Supplier::get);
-    }
-
-    private Duration getHedgeDelay() {
-        return Duration.ofNanos(Math.max(MIN_HEDGE_DELAY_NANOS, HEDGE_LATENCY_FACTOR * latencyNanos.get()));
+        return peers.getScheduler().callAnyTarget(routes, latencies.getHedgeDelay().multipliedBy(3), Supplier::get);
     }
 }
