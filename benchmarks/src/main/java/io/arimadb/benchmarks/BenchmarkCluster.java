@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks;
 
+import io.arimadb.testing.ProcessNode;
 import com.google.common.base.Suppliers;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
@@ -44,6 +45,13 @@ public final class BenchmarkCluster {
                 new ClusterOptions(
                         0, coordinatorCount, workerCount, null, null, chunkRows != null ? chunkRows : defaultChunkRows),
                 settings);
+    }
+
+    /** Kills every process of the temporary cluster, and returns once all serve again. */
+    public void restartProcesses() {
+        localCluster.get().getCoordinators().forEach(ProcessNode::kill);
+        localCluster.get().getWorkers().forEach(ProcessNode::kill);
+        localCluster.get().startStoppedNodes();
     }
 
     public Connection connect() throws SQLException {

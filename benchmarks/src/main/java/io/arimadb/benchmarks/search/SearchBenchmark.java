@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks.search;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
@@ -54,8 +55,17 @@ public final class SearchBenchmark implements Callable<Integer> {
             description = "Lay each series out with these orders, such as (4,1,0), instead of a cold search.")
     private @Nullable String preparationOrders;
 
-    @Option(names = "--repeats", description = "Times each series this often, discarding its layout in between.")
-    private int repeatCount = 1;
+    @Option(names = "--in-order", description = "Load the rows in time order instead of shuffled.")
+    private boolean loadsInOrder;
+
+    @Option(names = "--restart-after", paramLabel = "SECONDS", description = "Also time a search this long after a restart of every process of the temporary cluster.")
+    private @Nullable Integer restartDelaySeconds;
+
+    @Option(names = "--evict", description = "Also time a search that must build its chunks again from the clustered blocks.")
+    private boolean timesEviction;
+
+    @Option(names = "--second-column", description = "Also time a second column, in a copy of the table that passes through a coordinator.")
+    private boolean timesSecondColumn;
 
     @Option(names = "--warm-searches", description = "Warm searches after each cold one. Each is then repeated.")
     private int warmCount = 5;
@@ -68,11 +78,8 @@ public final class SearchBenchmark implements Callable<Integer> {
             description = "Seconds to wait before the warm searches, during which second copies are made.")
     private int pauseSeconds;
 
-    @Option(names = "--keep", description = "Keep the tables, and reuse those that exist.")
+    @Option(names = "--keep", description = "Keep the tables, and reuse those that exist. With --connect, this times a search after your own restart.")
     private boolean keepsTables;
-
-    @Option(names = "--skip-cold", description = "With --keep, leave an existing table laid out.")
-    private boolean skipsCold;
 
     @Option(names = "--verify", description = "Compare each series' models with a sequential fit in this process.")
     private boolean verifies;
@@ -82,17 +89,25 @@ public final class SearchBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
-        try (Connection connection = cluster.connect()) {
-            for (int runIndex = 0; runIndex < runCount; runIndex++) {
-                SeriesSpec spec = series.createSpec(runIndex);
-                originalModels.clear();
-                random = new SplittableRandom(spec.seed());
-                SearchClient client = prepareTable(connection, spec);
-                for (int repeatIndex = 0; repeatIndex < repeatCount; repeatIndex++) {
-                    if ((keepsTables && !skipsCold) || repeatIndex > 0) {
-                        client.invalidateLayout(spec.rowCount());
-                    }
-                    runSeries(client, spec, runIndex == 0 && repeatIndex == 0);
+        checkArgument(restartDelaySeconds == null || !cluster.usesRunningCluster(), "--restart-after cannot be used with --connect");
+        for (int runIndex = 0; runIndex < runCount; runIndex++) {
+            SeriesSpec spec = series.createSpec(runIndex);
+            originalModels.clear();
+            random = new SplittableRandom(spec.seed());
+            try (Connection connection = cluster.connect()) {
+                runSeries(createClient(connection, spec), spec, runIndex == 0);
+            }
+            if (restartDelaySeconds != null) {
+                cluster.restartProcesses();
+                Blocking.sleep(Duration.ofSeconds(restartDelaySeconds));
+            }
+            try (Connection connection = cluster.connect()) {
+                SearchClient client = createClient(connection, spec);
+                if (restartDelaySeconds != null) {
+                    checkOriginalModels(timeSearch(client, "after a restart", series.drawOrders(random), spec.rowCount()));
+                }
+                if (timesSecondColumn) {
+                    timeSecondColumn(client, series.drawOrders(random), spec.rowCount());
                 }
                 if (!keepsTables) {
                     client.dropTable();
@@ -103,27 +118,26 @@ public final class SearchBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    private SearchClient prepareTable(Connection connection, SeriesSpec spec) throws SQLException {
-        String table = Ascii.toLowerCase("bench_%s_%s_%s".formatted(series.shape, spec.rowCount(), spec.seed()));
-        SearchClient client = new SearchClient(connection, table, spec.getKeyStep());
-        if (!keepsTables
-                || !connection.getMetaData().getTables(null, null, table, null).next()) {
-            Stopwatch stopwatch = Stopwatch.createStarted();
-            client.generateTable(spec);
-            System.out.printf("generated %d rows with seed %d in %s%n", spec.rowCount(), spec.seed(), stopwatch);
-        }
-        return client;
+    private SearchClient createClient(Connection connection, SeriesSpec spec) {
+        String table = "bench_%s_%s_%s%s".formatted(series.shape, spec.rowCount(), spec.seed(), loadsInOrder ? "_ordered" : "");
+        return new SearchClient(connection, Ascii.toLowerCase(table), spec.getKeyStep());
     }
 
+    /** A cold search starts at the commit of the load, so that it includes the clustering. */
     private void runSeries(SearchClient client, SeriesSpec spec, boolean isFirst) throws SQLException, IOException {
+        String state = isFirst ? "first cold" : "cold";
+        if (keepsTables && client.hasTable()) {
+            state = "existing table";
+        } else {
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            client.generateTable(spec, !loadsInOrder);
+            System.out.printf("generated %d rows with seed %d in %s%n", spec.rowCount(), spec.seed(), stopwatch);
+        }
         if (preparationOrders != null) {
             client.runSearch(preparationOrders);
+            state = "warm after " + preparationOrders;
         }
-        String state = preparationOrders == null ? "cold" : "warm after " + preparationOrders;
-        if (!skipsCold) {
-            checkOriginalModels(
-                    timeSearch(client, isFirst ? "first " + state : state, series.drawOrders(random), spec.rowCount()));
-        }
+        checkOriginalModels(timeSearch(client, state, series.drawOrders(random), spec.rowCount()));
         Blocking.sleep(Duration.ofSeconds(pauseSeconds));
         for (int i = 0; i < warmCount; i++) {
             String orders = series.drawOrders(random);
@@ -132,6 +146,10 @@ public final class SearchBenchmark implements Callable<Integer> {
         }
         for (int i = 0; i < writeRoundCount; i++) {
             timeSearchesAfterWrites(client, series.drawOrders(random), spec.rowCount());
+        }
+        if (timesEviction) {
+            client.invalidateLayout(spec.rowCount());
+            checkOriginalModels(timeSearch(client, "evicted", series.drawOrders(random), spec.rowCount()));
         }
         List<ModelRow> models = List.copyOf(originalModels.values());
         if (modelsFile != null && isFirst) {
@@ -143,6 +161,14 @@ public final class SearchBenchmark implements Callable<Integer> {
                     SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), cluster.getChunkRows(), true),
                     models);
         }
+    }
+
+    /** Both columns have the same values, and the search on the first one clusters the copy. */
+    private void timeSecondColumn(SearchClient client, String orders, long rowCount) throws SQLException {
+        SearchClient copy = client.copyWithSecondColumn();
+        checkOriginalModels(copy.runSearch(orders).models());
+        checkOriginalModels(recordSearch("second column", copy.runSearch(SearchClient.SECOND_COLUMN, orders), rowCount));
+        copy.dropTable();
     }
 
     private void checkOriginalModels(List<ModelRow> models) {
@@ -173,7 +199,10 @@ public final class SearchBenchmark implements Callable<Integer> {
 
     private List<ModelRow> timeSearch(SearchClient client, String caseName, String orders, long expectedRowCount)
             throws SQLException {
-        SearchResult result = client.runSearch(orders);
+        return recordSearch(caseName, client.runSearch(orders), expectedRowCount);
+    }
+
+    private List<ModelRow> recordSearch(String caseName, SearchResult result, long expectedRowCount) {
         checkState(
                 result.models().stream().allMatch(model -> model.rowCount() == expectedRowCount),
                 "expected %s rows in %s",

@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 public record SearchClient(Connection connection, String table, long keyStep) {
     public static final String TWELVE_ORDERS = "(0..3,1,0..2)";
 
+static final String SECOND_COLUMN = "second_value";
+
     /**
      * The outcome of one search.
      *
@@ -44,6 +46,10 @@ public record SearchClient(Connection connection, String table, long keyStep) {
 
     /** Replaces the table. */
     public void generateTable(SeriesSpec spec) throws SQLException {
+        generateTable(spec, spec.shuffle());
+    }
+
+    void generateTable(SeriesSpec spec, boolean shuffles) throws SQLException {
         dropTable();
         execute(("SELECT * FROM arima_generate('%s', row_count => %s, ar => ARRAY%s::float8[], d => %s,"
                         + " ma => ARRAY%s::float8[], mean => %s, noise_scale => %s, seed => %s, shuffle => %s, shape => '%s')")
@@ -56,8 +62,16 @@ public record SearchClient(Connection connection, String table, long keyStep) {
                         spec.mean(),
                         spec.noiseScale(),
                         spec.seed(),
-                        spec.shuffle(),
-                        Ascii.toLowerCase(spec.shape().name())));
+shuffles,
+Ascii.toLowerCase(spec.shape().name())));
+    }
+
+    /** Replaces a table that has these rows, with each value also in {@link #SECOND_COLUMN}. */
+    SearchClient copyWithSecondColumn() throws SQLException {
+        SearchClient copy = new SearchClient(connection, table + "_wide", keyStep);
+        copy.dropTable();
+        execute("CREATE TABLE %s WITH (time_column = 'ts') AS SELECT ts, value, value AS %s FROM %s".formatted(copy.table, SECOND_COLUMN, table));
+        return copy;
     }
 
     public void dropTable() throws SQLException {
@@ -66,15 +80,20 @@ public record SearchClient(Connection connection, String table, long keyStep) {
 
     /** Runs a search, and throws if a fit does not complete. */
     public SearchResult runSearch(String orders) throws SQLException {
+        return runSearch("value", orders);
+    }
+
+    SearchResult runSearch(String column, String orders) throws SQLException {
         List<ModelRow> models = new ArrayList<>();
         List<Integer> passCounts = new ArrayList<>();
         List<List<Double>> standardErrors = new ArrayList<>();
         long bytesRedistributed = 0;
         long snapshotVersion = 0;
         long startNanos = System.nanoTime();
-        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, 'value', ?)")) {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?)")) {
             statement.setString(1, table);
-            statement.setString(2, orders);
+            statement.setString(2, column);
+statement.setString(3, orders);
             ResultSet rows = statement.executeQuery();
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             while (rows.next()) {
@@ -122,12 +141,15 @@ public record SearchClient(Connection connection, String table, long keyStep) {
 
     /** Returns 0 if the table does not exist. */
     public long countRows() throws SQLException {
-        boolean exists = queryLong("SELECT count(*) FROM arimadb_tables WHERE table_name = '%s'".formatted(table)) > 0;
-        return exists ? queryLong("SELECT count(*) FROM " + table) : 0;
+        return hasTable() ? queryLong("SELECT count(*) FROM " + table) : 0;
+    }
+
+    boolean hasTable() throws SQLException {
+        return queryLong("SELECT count(*) FROM arimadb_tables WHERE table_name = '%s'".formatted(table)) > 0;
     }
 
     /**
-     * Makes the next search cold without changing a row. It commits and then deletes three keys outside the
+     * Makes the next search build every chunk again, without changing a row. It commits and then deletes three keys outside the
      * series, spaced so that {@link KeyRangeSet#coverKeys} logs the range between the first two as changed.
      */
     public void invalidateLayout(long rowCount) throws SQLException {
