@@ -85,7 +85,7 @@ public final class Worker implements AutoCloseable {
                 WorkerIdCheck.interceptServices(membership::getWorkerId, services));
         membership.joinCluster(config.coordinators());
         Thread.Builder threads = Thread.ofPlatform().name("warm-up-", 0).daemon();
-        warmUpThreads = List.of(threads.start(this::warmUp), threads.start(() -> warmUpRedistribution(config)));
+        warmUpThreads = List.of(threads.start(this::warmUp), threads.start(() -> warmUpRedistribution(config, peers)));
     }
 
     /** Starts serving, and joins the cluster in the background. */
@@ -142,10 +142,11 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    private void warmUpRedistribution(WorkerConfig config) {
+    private void warmUpRedistribution(WorkerConfig config, WorkerDirectory peers) {
         try {
             waitForBlocks(REDISTRIBUTION_WARM_UP_BLOCK_BYTES);
-            new RedistributionWarmUp(config.tls(), executor, memoryBudget).runRounds(chunkStore);
+            new RedistributionWarmUp(config.tls(), executor, memoryBudget)
+                    .runRounds(chunkStore, peers);
             LOGGER.info("Redistribution warm-up finished");
         } catch (ArimadbException e) {
             LOGGER.info("Redistribution warm-up stopped: {}", e.getMessage());

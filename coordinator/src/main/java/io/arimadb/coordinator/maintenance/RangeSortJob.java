@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
  * that has finished its own ranges takes unsorted ones from the end of the longest queue, so slow machines sort less.
  */
 final class RangeSortJob implements Job {
-    /** A batch has enough rows for each source to send a message of a few hundred kilobytes. */
-    private static final long BATCH_BYTES = 32 << 20;
-
     private static final int MAX_BATCH_RANGE_COUNT = 64;
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long FIRST_HEDGE_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
@@ -59,7 +56,7 @@ final class RangeSortJob implements Job {
     private final List<TableRange> ranges = new ArrayList<>();
     private final List<Integer> plannedWorkerIds = new ArrayList<>();
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentSkipListMap<>();
-    private final Multiset<Integer> busyWorkerIds = HashMultiset.create();
+    private final BatchSizer sizer;
     /** The time from which each worker that failed or straggled gets no ranges, until it completes an attempt. */
     private final Map<Integer, Long> exclusionNanosByWorker = new HashMap<>();
 
@@ -82,6 +79,7 @@ final class RangeSortJob implements Job {
             ranges.addAll(assigned);
             plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));
         });
+        sizer = new BatchSizer(rowBytes * ranges.stream().mapToLong(TableRange::rowCount).sum(), rangesByWorker.size());
     }
 
     /** Returns the blocks that have been sorted so far, in key order, each with its one replica. */
@@ -130,14 +128,13 @@ final class RangeSortJob implements Job {
                 .add(index));
         List<SortAttempt> attempts = new ArrayList<>();
         for (WorkerStatus worker : workers.values()) {
-            // More batches than cores, so that fetching overlaps sorting.
             Deque<Integer> queue = queues.getOrDefault(worker.id(), new ArrayDeque<>());
-            while (!queue.isEmpty() && busyWorkerIds.count(worker.id()) < worker.coreCount() + 2) {
-                attempts.add(new SortAttempt(worker.id(), takeBatch(queue), sources));
+            while (!queue.isEmpty() && sizer.hasRoom(worker.id(), worker.coreCount())) {
+                attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue), sources));
             }
         }
         for (WorkerStatus worker : workers.values()) {
-            if (busyWorkerIds.count(worker.id()) <= worker.coreCount()) {
+            if (sizer.hasRoom(worker.id(), worker.coreCount())) {
                 BlockSources current = sources;
                 queues.entrySet().stream()
                         .filter(queue -> !queue.getValue().isEmpty())
@@ -146,7 +143,7 @@ final class RangeSortJob implements Job {
                         .map(Map.Entry::getValue)
                         .max(Comparator.comparingInt(Deque::size))
                         .ifPresent(queue ->
-                                attempts.add(new SortAttempt(worker.id(), takeBatch(queue.reversed()), current)));
+                                attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue.reversed()), current)));
             }
         }
         return attempts;
@@ -156,7 +153,8 @@ final class RangeSortJob implements Job {
         return cluster.getScheduler().getClock().getNanos();
     }
 
-    private List<Integer> takeBatch(Deque<Integer> queue) {
+    private List<Integer> takeBatch(int workerId, Deque<Integer> queue) {
+long batchBytes = sizer.getBatchBytes(workerId);
         List<Integer> batch = new ArrayList<>();
         long rowCount = 0;
         do {
@@ -164,7 +162,7 @@ final class RangeSortJob implements Job {
             batch.add(queue.removeFirst());
         } while (!queue.isEmpty()
                 && batch.size() < MAX_BATCH_RANGE_COUNT
-                && (rowCount + ranges.get(queue.getFirst()).rowCount()) * rowBytes <= BATCH_BYTES);
+                && (rowCount + ranges.get(queue.getFirst()).rowCount()) * rowBytes <= batchBytes);
         Collections.sort(batch);
         return batch;
     }
@@ -173,6 +171,7 @@ final class RangeSortJob implements Job {
         private final int workerId;
         private final List<Integer> indexes;
         private final BlockSources batchSources;
+private final long byteCount;
 
         /** Each attempt has its own block ids, since rows with equal keys can arrive in another order. */
         private final int firstSequence = blockCount;
@@ -182,7 +181,8 @@ final class RangeSortJob implements Job {
             this.indexes = indexes;
             this.batchSources = batchSources;
             blockCount += indexes.size();
-            busyWorkerIds.add(workerId);
+            byteCount = rowBytes * indexes.stream().mapToLong(index -> ranges.get(index).rowCount()).sum();
+sizer.startBatch(workerId, byteCount);
         }
 
         @Override
@@ -204,19 +204,20 @@ final class RangeSortJob implements Job {
 
         @Override
         public void acceptResult(SortRangesResponse response, long elapsedNanos) {
-            busyWorkerIds.remove(workerId);
             exclusionNanosByWorker.remove(workerId);
             finishedCount++;
             finishedNanos += elapsedNanos;
             fetchedByteCount.add(response.getFetchedByteCount());
-            for (int i = 0; i < indexes.size(); i++) {
-                blocksByIndex.putIfAbsent(indexes.get(i), response.getBlocks(i));
-            }
+long newRowCount = 0;
+for (int i = 0; i < indexes.size(); i++) {
+ if (blocksByIndex.putIfAbsent(indexes.get(i), response.getBlocks(i)) == null) { newRowCount += ranges.get(indexes.get(i)).rowCount(); }
+}
+sizer.endBatch(workerId, byteCount, rowBytes * newRowCount);
         }
 
         @Override
         public void acceptFailure(ArimadbException failure) {
-            busyWorkerIds.remove(workerId);
+            sizer.endBatch(workerId, byteCount, 0);
             exclusionNanosByWorker.putIfAbsent(workerId, getNanos() + FAILURE_TOLERANCE_NANOS);
             sources = null;
         }

@@ -141,6 +141,8 @@ final class TableCompactor implements AutoCloseable {
         }
         if (isRequested) {
             failedPlans.remove(table.id());
+            // Counting the keys can take longer than START_TIMEOUT.
+            run.clusteringStart.set(true);
         }
         boolean isDeferred = loads.isLoading(state, table) && !isRequested;
         Optional<ClusteringPlanner> planner = isDeferred

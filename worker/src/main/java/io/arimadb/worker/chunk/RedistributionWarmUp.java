@@ -1,5 +1,9 @@
 package io.arimadb.worker.chunk;
 
+import java.time.Duration;
+import java.util.Set;
+import io.arimadb.rpc.proto.CountKeysRequest;
+import io.arimadb.rpc.proto.SortRangesRequest;
 import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -32,52 +36,75 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the redistribution code compiled before a search needs it, by building chunks of synthetic blocks. It has its own
- * store and loopback server, so coordinators never see those chunks.
+ * Gets the code of clustering compiled before a search waits for it, by counting and sorting synthetic blocks. It has its
+ * own loopback server, and stores nothing.
  */
 public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
-    private static final int ROUND_COUNT = 250;
-    private static final int BLOCK_COUNT = 128;
-    private static final int BLOCKS_PER_SOURCE = 32;
-    private static final int CHUNK_COUNT = 4;
-    private static final int CHUNK_ROWS_LOG2 = 16;
-    private static final long MEMORY_BUDGET_BYTES = 4 << 20;
+    private static final int ROUND_COUNT = Integer.getInteger("x.rounds", 60);
+    private static final int BLOCK_COUNT = 64;
+    private static final int BLOCKS_PER_SOURCE = 8;
+    private static final int RANGE_COUNT = 4;
+    private static final int RANGE_ROWS_LOG2 = 16;
+    private static final Duration CONNECTION_INTERVAL = Duration.ofMillis(50);
 
-    /** Takes several seconds of processor time, and pauses while {@code workerStore} is in use. */
-    public void runRounds(ChunkStore workerStore) throws InterruptedException {
+    /** In a larger cluster, a worker fetches through relays and meets few of its peers. */
+    private static final int MAX_CONNECTED_PEER_COUNT = 255;
+
+    private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION);
+    private static final KeyGrid GRID =
+            KeyGrid.newBuilder().setWidthLog2(RANGE_ROWS_LOG2).setIntervalCount(RANGE_COUNT).build();
+
+    /** Takes a few seconds of processor time, and pauses while {@code workerStore} is in use. */
+    public void runRounds(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
         BufferLease.fillPool();
         List<Block> blocks = createShuffledBlocks();
-        BuildChunksRequest request = createRequest();
+        SortRangesRequest request = createRequest();
+        CountKeysRequest countRequest = CountKeysRequest.newBuilder()
+                .addGrids(GRID)
+                .addAllBlocks(request.getSources(0).getBlocksList())
+                .build();
         String host = InetAddress.getLoopbackAddress().getHostAddress();
-        try (ChunkStore store = new ChunkStore(MEMORY_BUDGET_BYTES);
+        try (ChunkStore store = new ChunkStore(0);
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
-            ChunkService service =
-                    new ChunkService(store, id -> blocks.get(id.sequence()), _ -> {}, directory, executor, budget);
+            ChunkService service = new ChunkService(
+                    store, id -> blocks.get(id.sequence()), bytes -> Block.wrap(bytes).verifyPages(), directory, executor, budget);
             ChunkClient client = new ChunkClient(directory);
             try (RpcServer server = RpcServer.start(host, 0, tls, List.of(service))) {
                 directory.update(Map.of(0, new NodeAddress(host, server.getPort())));
                 for (int round = 0; round < ROUND_COUNT; round++) {
                     workerStore.waitUntilIdle();
-                    client.call(0, stub -> stub.buildChunks(request));
-                    store.dropChunks(Lists.transform(request.getChunksList(), PlannedChunk::getId));
+                    client.call(0, stub -> stub.countKeys(countRequest));
+                    client.call(0, stub -> stub.sortRanges(request));
                 }
+            }
+        }
+        connectToPeers(workerStore, peers);
+    }
+
+    /** The TLS handshakes of a first exchange take seconds on one core. An idle connection sends nothing. */
+    private static void connectToPeers(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
+        Set<Integer> workerIds = peers.getAddresses().keySet();
+        if (workerIds.size() <= MAX_CONNECTED_PEER_COUNT) {
+            for (int workerId : workerIds) {
+                workerStore.waitUntilIdle();
+                peers.getChannel(workerId);
+                Thread.sleep(CONNECTION_INTERVAL);
             }
         }
     }
 
+    /** Half of the ranges have full precision and half have decimals, which are encoded differently. */
     private static List<Block> createShuffledBlocks() {
-        List<RowBatch.Builder> builders = Stream.generate(
-                        () -> RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION)))
-                .limit(BLOCK_COUNT)
-                .toList();
+        List<RowBatch.Builder> builders =
+                Stream.generate(() -> RowBatch.builder(COLUMN_TYPES)).limit(BLOCK_COUNT).toList();
         SplittableRandom random = new SplittableRandom(0);
         double value = 0;
-        for (int key = 0; key < CHUNK_COUNT << CHUNK_ROWS_LOG2; key++) {
+        for (int key = 0; key < RANGE_COUNT << RANGE_ROWS_LOG2; key++) {
             value += random.nextGaussian();
             RowBatch.Builder builder = builders.get(random.nextInt(BLOCK_COUNT));
             builder.appendLong(0, key);
-            builder.appendDouble(1, value);
+            builder.appendDouble(1, (key >> RANGE_ROWS_LOG2) < RANGE_COUNT / 2 ? value : Math.rint(value * 1000) / 1000);
             builder.endRow();
         }
         return IntStream.range(0, BLOCK_COUNT)
@@ -88,22 +115,19 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
     }
 
     /** The receiver's id differs from that of the sources, so that it fetches them. */
-    private static BuildChunksRequest createRequest() {
-        BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder().setWorkerId(1);
+    private static SortRangesRequest createRequest() {
+        SortRangesRequest.Builder request = SortRangesRequest.newBuilder()
+                .setWorkerId(1)
+                .addAllColumnTypeCodes(Lists.transform(COLUMN_TYPES, ColumnType::getCode))
+                .setRowBytes((long) COLUMN_TYPES.size() * Long.BYTES);
         for (List<Integer> sequences :
                 Lists.partition(IntStream.range(0, BLOCK_COUNT).boxed().toList(), BLOCKS_PER_SOURCE)) {
             request.addSources(BlockSource.newBuilder()
                     .addWorkerIds(0)
                     .addBlocks(BlockRun.newBuilder().addAllSequences(sequences)));
         }
-        KeyGrid grid = KeyGrid.newBuilder()
-                .setWidthLog2(CHUNK_ROWS_LOG2)
-                .setIntervalCount(CHUNK_COUNT)
-                .build();
-        for (KeyRange interval : ChunkMessages.listIntervals(List.of(grid))) {
-            request.addChunks(PlannedChunk.newBuilder()
-                    .setId(ChunkId.newBuilder().setColumnIndex(1).setInterval(BlockMessages.toMessage(interval)))
-                    .setStoredRowCount(1 << CHUNK_ROWS_LOG2));
+        for (KeyRange interval : ChunkMessages.listIntervals(List.of(GRID))) {
+            request.addRangesBuilder().setKeys(BlockMessages.toMessage(interval)).setRowCount(1 << RANGE_ROWS_LOG2);
         }
         return request.build();
     }

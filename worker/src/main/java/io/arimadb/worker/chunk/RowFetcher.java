@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import java.util.Comparator;
+import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
@@ -21,7 +23,7 @@ final class RowFetcher {
     private static final int MAX_CONCURRENT_FETCHES = 8;
 
     private final ChunkClient peers;
-    private final SourceLatencies latencies = new SourceLatencies(Ticker.systemTicker());
+    private final SourceSelector selector = new SourceSelector(Ticker.systemTicker());
 
     RowFetcher(ChunkClient peers) {
         this.peers = peers;
@@ -29,7 +31,10 @@ final class RowFetcher {
 
     /** Returns the rows of all {@code sources} for the queue key, column and ranges of {@code template}. */
     FetchRowsResponse fetchRows(FetchRowsRequest template, List<BlockSource> sources, BufferLease lease) {
-        List<FetchRowsResponse> responses = fetchResponses(template, sources, lease);
+        return combineResponses(template, fetchResponses(template, sources, lease));
+    }
+
+    private static FetchRowsResponse combineResponses(FetchRowsRequest template, List<FetchRowsResponse> responses) {
         FetchRowsResponse.Builder combined = FetchRowsResponse.newBuilder();
         for (int i = 0; i < template.getRangesCount(); i++) {
             int rangeIndex = i;
@@ -39,7 +44,7 @@ final class RowFetcher {
         return combined.build();
     }
 
-    /** As {@link #fetchRows}, with one response for each source or relay. */
+    /** As {@link #fetchRows}, with one response for each worker that is called. */
     List<FetchRowsResponse> fetchResponses(FetchRowsRequest template, List<BlockSource> sources, BufferLease lease) {
         List<Supplier<FetchRowsResponse>> fetches = new ArrayList<>();
         Multimaps.index(
@@ -48,30 +53,42 @@ final class RowFetcher {
                 .asMap()
                 .forEach((relayId, relayed) ->
                         fetches.add(() -> fetchThroughRelay(template, relayId, List.copyOf(relayed), lease)));
-        sources.stream()
-                .filter(source -> !source.hasRelayWorkerId())
-                .forEach(source -> fetches.add(() -> fetchDirectly(template, source, lease)));
+        selector.groupSources(sources.stream().filter(source -> !source.hasRelayWorkerId()).toList())
+                .asMap()
+                .forEach((workerId, grouped) -> fetches.add(() -> fetchGroup(template, workerId, List.copyOf(grouped), lease)));
         return TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
     }
 
-    private FetchRowsResponse fetchDirectly(FetchRowsRequest template, BlockSource source, BufferLease lease) {
-        FetchRowsRequest request =
-                template.toBuilder().addAllBlocks(source.getBlocksList()).build();
-        return peers.getScheduler()
-                .callAnyWorker(
-                        latencies.orderSources(source.getWorkerIdsList()),
-                        latencies.getHedgeDelay(),
-                        workerId -> fetchFromWorker(workerId, request, lease));
+    /** Fetches {@code sources} in one call on {@code workerId}, and hedges by fetching each from its other replicas. */
+    private FetchRowsResponse fetchGroup(FetchRowsRequest template, int workerId, List<BlockSource> sources, BufferLease lease) {
+        if (sources.size() == 1) {
+            return fetchSource(template, sources.getFirst(), selector.orderSources(sources.getFirst().getWorkerIdsList()), lease);
+        }
+        FetchRowsRequest.Builder request = template.toBuilder();
+        sources.forEach(source -> request.addAllBlocks(source.getBlocksList()));
+        List<Supplier<FetchRowsResponse>> routes = List.of(
+                () -> fetchFromWorker(workerId, request.build(), lease),
+                () -> combineResponses(template, TaskGroup.mapConcurrently(sources, source -> fetchSource(
+                        template,
+                        source,
+                        ImmutableList.sortedCopyOf(Comparator.comparing(id -> id == workerId), source.getWorkerIdsList()),
+                        lease))));
+        return peers.getScheduler().callAnyTarget(routes, selector.getHedgeDelay(), Supplier::get);
+    }
+
+    private FetchRowsResponse fetchSource(FetchRowsRequest template, BlockSource source, List<Integer> workerIds, BufferLease lease) {
+        FetchRowsRequest request = template.toBuilder().addAllBlocks(source.getBlocksList()).build();
+        return peers.getScheduler().callAnyWorker(workerIds, selector.getHedgeDelay(), workerId -> fetchFromWorker(workerId, request, lease));
     }
 
     private FetchRowsResponse fetchFromWorker(int workerId, FetchRowsRequest request, BufferLease lease) {
         long startNanos = System.nanoTime();
         try {
             FetchRowsResponse response = peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request));
-            latencies.recordLatency(workerId, System.nanoTime() - startNanos);
+            selector.recordLatency(workerId, System.nanoTime() - startNanos);
             return response;
         } catch (ArimadbException e) {
-            latencies.recordLowerBound(workerId, System.nanoTime() - startNanos);
+            selector.recordLowerBound(workerId, System.nanoTime() - startNanos);
             throw e;
         }
     }
@@ -86,6 +103,6 @@ final class RowFetcher {
                 () -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)),
                 () -> fetchRows(template, sources, lease));
         // The relay gets the time to hedge by itself first.
-        return peers.getScheduler().callAnyTarget(routes, latencies.getHedgeDelay().multipliedBy(3), Supplier::get);
+        return peers.getScheduler().callAnyTarget(routes, selector.getHedgeDelay().multipliedBy(3), Supplier::get);
     }
 }
