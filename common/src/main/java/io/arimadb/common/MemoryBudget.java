@@ -102,7 +102,7 @@ public final class MemoryBudget {
      */
     public Reservation chargeBytes(String user, String purpose, long byteCount) {
         Reservation reservation = openReservation(user, purpose);
-        reservation.tryResizeWithin(byteCount, () -> Long.MAX_VALUE);
+        reservation.forceResize(byteCount);
         return reservation;
     }
 
@@ -208,6 +208,11 @@ public final class MemoryBudget {
                     byteCount,
                     () -> Math.min(
                             getShareBytes(user) / 2, capacityBytes / 3 * 2 - reservedBytes.get() + getUserBytes(user)));
+        }
+
+        /** Resizes even beyond the share; see {@link #chargeBytes}. */
+        public void forceResize(long byteCount) {
+            var _ = tryResizeWithin(byteCount, () -> Long.MAX_VALUE);
         }
 
         /** Releases what exceeds {@code maxByteCount}. */

@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import static io.arimadb.worker.chunk.BufferPool.BUFFER_BYTES;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,22 +11,13 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
-/**
- * Holds rows in transit in pooled buffers. Newly allocated ones would live long enough for the garbage collector to copy
- * and promote them, which grows the heap. A lease that is never released is collected as usual. Thread-safe.
- */
+/** Holds rows in transit in the buffers of a pool. A lease that is never released is collected as usual. Thread-safe. */
 final class BufferLease {
-    private static final int BUFFER_BYTES = 16 << 10;
-    private static final long POOL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 10, 128 << 20);
-    private static final BlockingQueue<byte[]> POOL = new ArrayBlockingQueue<>((int) (POOL_BYTES / BUFFER_BYTES));
-
+    private final BufferPool pool;
     private final List<byte[]> buffers = new ArrayList<>();
 
-    /** Allocates all pooled buffers ahead of their first use. */
-    static void fillPool() {
-        for (int count = POOL.remainingCapacity(); count > 0; count--) {
-            POOL.offer(new byte[BUFFER_BYTES]);
-        }
+    BufferLease(BufferPool pool) {
+        this.pool = pool;
     }
 
     /** Returns the next {@code byteCount} bytes of {@code input}, which are valid until {@link #releaseBuffers}. */
@@ -33,8 +25,7 @@ final class BufferLease {
         List<ByteString> pieces = new ArrayList<>();
         for (int offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
             int length = Math.min(BUFFER_BYTES, byteCount - offset);
-            byte[] pooled = length == BUFFER_BYTES ? POOL.poll() : null;
-            byte[] buffer = pooled == null ? new byte[length] : pooled;
+byte[] buffer = length == BUFFER_BYTES ? pool.takeBuffer() : new byte[length];
             ByteStreams.readFully(input, buffer);
             // Added after the write, because a canceled call can still be receiving during the release.
             if (length == BUFFER_BYTES) {
@@ -47,7 +38,7 @@ final class BufferLease {
 
     /** Must not be called while a task may be reading the buffers, as it can after a cancellation. */
     synchronized void releaseBuffers() {
-        buffers.forEach(POOL::offer);
+        pool.returnBuffers(buffers);
         buffers.clear();
     }
 

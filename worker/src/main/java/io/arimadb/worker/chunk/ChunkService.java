@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import java.time.Duration;
 import com.google.common.collect.Lists;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -35,6 +36,8 @@ import java.util.function.Function;
 /** The worker's side of {@code chunks.proto}. */
 public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
+    private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
     private final MemoryBudget budget;
     private final BudgetedCache statistics;
     private final PartialSums partialSums;
@@ -44,6 +47,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BlockWriter blockWriter;
     private final BlockSliceReader sliceReader;
     private final RowFetcher fetcher;
+private final BufferPool buffers;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
 
@@ -63,7 +67,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);
-        RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget);
+this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
+RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
         this.loader = new ChunkLoader(
                 store, new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange))::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
@@ -81,15 +86,17 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
-        BufferLease lease = new BufferLease();
-        RpcCalls.respondInterruptibly(
-                observer,
-                () -> request.getRelayedSourcesCount() == 0
+BufferLease lease = buffers.openLease();
+// The caller holds a reservation, and so may this worker's own fetches from it. Waiting here could deadlock.
+try (MemoryBudget.Reservation reservation = budget.openReservation("(transfers)", "sending rows")) {
+RpcCalls.respondInterruptibly(observer, () -> {
+ FetchRowsResponse response = request.getRelayedSourcesCount() == 0
                         ? sliceReader.fetchRows(request, lease)
-                        : fetcher.fetchRows(
-                                request.toBuilder().clearRelayedSources().build(),
-                                request.getRelayedSourcesList(),
-                                lease));
+                        : fetcher.fetchRows(request.toBuilder().clearRelayedSources().build(), request.getRelayedSourcesList(), lease);
+ reservation.forceResize(response.getSerializedSize());
+ return response;
+});
+}
         // Only the serialization of the response reads the buffers, and it has finished.
         lease.releaseBuffers();
     }

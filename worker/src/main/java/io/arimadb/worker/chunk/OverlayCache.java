@@ -134,7 +134,7 @@ final class OverlayCache {
                     .addAllRanges(
                             Lists.transform(uncached, chunk -> chunk.getId().getInterval()))
                     .build();
-            BufferLease lease = new BufferLease();
+            BufferLease lease = exchange.buffers().openLease();
             FetchRowsResponse response = exchange.fetcher().fetchRows(request, List.of(block), lease);
             for (int index = 0; index < uncached.size(); index++) {
                 ByteString slices = UnsafeByteOperations.unsafeWrap(

@@ -22,7 +22,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /** The receiving side of a redistribution: pulls the slices of key ranges from this worker's blocks and from its peers'. */
-record RangeExchange(BlockSliceReader sliceReader, RowFetcher fetcher, FairExecutor executor, MemoryBudget budget) {
+record RangeExchange(BlockSliceReader sliceReader, RowFetcher fetcher, FairExecutor executor, MemoryBudget budget, BufferPool buffers) {
     /** A batch waits only for batches that are running, and its caller can cancel it, so this is a safeguard. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
 
@@ -83,7 +83,7 @@ record RangeExchange(BlockSliceReader sliceReader, RowFetcher fetcher, FairExecu
             List<BlockSource> localSources,
             List<BlockSource> remoteSources,
             Function<Slices, T> consumer) {
-        BufferLease lease = new BufferLease();
+        BufferLease lease = buffers.openLease();
         List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
         int remoteCount = responses.size();
         for (BlockSource source : localSources) {

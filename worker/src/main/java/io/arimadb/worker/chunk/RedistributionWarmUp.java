@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * own loopback server, and stores nothing.
  */
 public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
-    private static final int ROUND_COUNT = Integer.getInteger("x.rounds", 60);
+    private static final int ROUND_COUNT = 60;
     private static final int BLOCK_COUNT = 64;
     private static final int BLOCKS_PER_SOURCE = 8;
     private static final int RANGE_COUNT = 4;
@@ -56,7 +56,6 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
 
     /** Takes a few seconds of processor time, and pauses while {@code workerStore} is in use. */
     public void runRounds(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
-        BufferLease.fillPool();
         List<Block> blocks = createShuffledBlocks();
         SortRangesRequest request = createRequest();
         CountKeysRequest countRequest = CountKeysRequest.newBuilder()

@@ -1,19 +1,23 @@
 package io.arimadb.worker.chunk;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.arimadb.storage.GridSorter;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteWriter;
 
-/** The buffers that a compute thread reuses between the tasks of a redistribution. */
+/** The buffers that a compute thread reuses between the tasks of a redistribution, whose reservations cover them. */
 record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, ByteWriter output) {
-    private static final ThreadLocal<Scratch> CURRENT = ThreadLocal.withInitial(
-            () -> new Scratch(new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter()));
+    private static final Map<Thread, Scratch> BY_THREAD = new ConcurrentHashMap<>();
 
     /** Returns the calling thread's buffers, with an empty {@code output}. */
     static Scratch acquire() {
-        Scratch scratch = CURRENT.get();
+        Scratch scratch = BY_THREAD.computeIfAbsent(Thread.currentThread(), _ -> new Scratch(new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter()));
         scratch.output.clear();
         return scratch;
     }
+
+/** A running task keeps the buffers that it has acquired. */
+static void discardAll() { BY_THREAD.clear(); }
 }

@@ -1,0 +1,69 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.common.MemoryBudget;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Reuses the buffers of rows in transit. Newly allocated ones would live long enough for the garbage collector to copy
+ * and promote them. Free buffers count as a cache in the memory budget, and are dropped with the threads' {@link Scratch}
+ * once no redistribution runs. A leased buffer belongs to the reservation of its user. Thread-safe.
+ */
+final class BufferPool {
+    static final int BUFFER_BYTES = 16 << 10;
+
+    private final MemoryBudget.Reservation reservation;
+    private final long maxBytes;
+    private final Duration idleTimeout;
+    private final Deque<byte[]> buffers = new ArrayDeque<>();
+    private boolean isExpiring;
+    private boolean wasUsed;
+
+    BufferPool(MemoryBudget budget, Duration idleTimeout) {
+        this.reservation = budget.openReservation("(caches)", "the buffers of a redistribution");
+        this.maxBytes = budget.getMaxShareBytes() / 3;
+        this.idleTimeout = idleTimeout;
+    }
+
+    BufferLease openLease() {
+        return new BufferLease(this);
+    }
+
+    synchronized byte[] takeBuffer() {
+        wasUsed = true;
+        return buffers.isEmpty() ? new byte[BUFFER_BYTES] : buffers.pop();
+    }
+
+    /** Keeps those of {@code returned} that the budget has room for. */
+    synchronized void returnBuffers(List<byte[]> returned) {
+        reservation.shrinkTo((long) buffers.size() * BUFFER_BYTES);
+        int keptCount = (int) Math.min(returned.size(), maxBytes / BUFFER_BYTES - buffers.size());
+        if (reservation.tryResize((long) (buffers.size() + keptCount) * BUFFER_BYTES)) {
+            returned.subList(0, keptCount).forEach(buffers::push);
+        }
+        wasUsed = true;
+        if (!isExpiring) {
+            isExpiring = true;
+            Thread.startVirtualThread(() -> {
+                while (!clearIfUnused()) {
+                    Blocking.sleep(idleTimeout);
+                }
+            });
+        }
+    }
+
+    private synchronized boolean clearIfUnused() {
+        if (wasUsed) {
+            wasUsed = false;
+            return false;
+        }
+        buffers.clear();
+        reservation.close();
+        Scratch.discardAll();
+        isExpiring = false;
+        return true;
+    }
+}
