@@ -1,5 +1,6 @@
 package io.arimadb.storage.block;
 
+import com.google.common.primitives.Ints;
 import static io.arimadb.storage.codec.PageCodec.PADDING_BYTES;
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -31,6 +32,9 @@ public final class Block {
     public interface ByteSource {
         /** Throws {@link CorruptDataException} if the bytes are gone or unreadable. */
         void copyBytes(int offset, byte[] target, int count);
+
+        /** Announces that these bytes will be copied, and that their neighbours need not be read. */
+        default void prefetchBytes(int offset, int count) {}
     }
 
     /**
@@ -101,6 +105,21 @@ public final class Block {
             for (int pageIndex = 0; pageIndex < getPageFirstKeys().length; pageIndex++) {
                 buffer = ensurePageCapacity(columnIndex, pageIndex, buffer);
                 loadPage(columnIndex, pageIndex, buffer);
+            }
+        }
+    }
+
+    /** Has the pages that can hold {@code keys} read from disk for the key column and the given ones, in one request each. */
+    public void prefetchPages(KeyRange keys, int... columnIndexes) {
+        if (keys.overlaps(getKeyRange())) {
+            long[] firstKeys = getPageFirstKeys();
+            int startPage = Math.max(0, BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.firstKey()) - 1);
+            int endPage = keys.lastKey() == Long.MAX_VALUE
+                    ? firstKeys.length
+                    : BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.lastKey() + 1);
+            for (int columnIndex : Ints.concat(new int[] {getKeyColumnIndex()}, columnIndexes)) {
+                int offset = getPageOffset(columnIndex, startPage);
+                source.prefetchBytes(offset, getPageOffset(columnIndex, endPage) - offset);
             }
         }
     }

@@ -97,7 +97,7 @@ public final class BlockReader {
                 + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
     }
 
-    private static int countKeysBelow(long[] sortedKeys, int count, long key) {
+    static int countKeysBelow(long[] sortedKeys, int count, long key) {
         int base = 0;
         for (int length = count; length > 1; length -= length / 2) {
             base = sortedKeys[base + length / 2] < key ? base + length / 2 : base;

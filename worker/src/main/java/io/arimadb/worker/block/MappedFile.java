@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import java.io.UncheckedIOException;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.arimadb.common.ArimadbException;
@@ -58,6 +59,21 @@ final class MappedFile implements Block.ByteSource {
             throw new CorruptDataException("the file " + path + " is missing", e);
         } catch (IOException e) {
             throw BlockStore.toIoFailure("map " + path, e);
+        }
+    }
+
+    /** A page fault would read the device's whole read-ahead window, which can be megabytes. */
+    @Override
+    public void prefetchBytes(int offset, int count) {
+        long stamp = lock.readLock();
+        try {
+            if (segment != null) {
+                segment.asSlice(offset, count).load();
+            }
+        } catch (InternalError | UncheckedIOException e) {
+            // The copy that follows reports an unreadable page.
+        } finally {
+            lock.unlockRead(stamp);
         }
     }
 

@@ -42,10 +42,12 @@ final class BlockSliceReader {
 
     CountKeysResponse countKeys(CountKeysRequest request) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(request.getGridsList());
+        KeyRangeSet keys = new KeyRangeSet(intervals);
         AtomicLongArray rowCounts = new AtomicLongArray(intervals.size());
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
             Block block = blockOpener.apply(source.id);
+            prefetchPages(block, keys);
             BlockReader reader = Scratch.acquire().reader();
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
             int endIndex = KeyRange.findEndIndex(intervals, block.getKeyRange());
@@ -74,6 +76,7 @@ final class BlockSliceReader {
                 .limit(ranges.size())
                 .toList();
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
+        KeyRangeSet keys = new KeyRangeSet(ranges);
         int[] byteCounts = new int[ranges.size()];
         Scratch scratch = Scratch.acquire();
         ByteWriter output = scratch.output();
@@ -81,6 +84,7 @@ final class BlockSliceReader {
         for (SourceBlock source : listBlocks(request.getBlocksList())) {
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
+prefetchPages(block, keys, columnIndexes);
             for (int i = 0; i < ranges.size(); i++) {
                 int offset = output.size();
                 scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output);
@@ -98,6 +102,12 @@ final class BlockSliceReader {
             response.addEncodedRows(lease.readBytes(slices, byteCounts[i]));
         }
         return response.build();
+    }
+
+    private static void prefetchPages(Block block, KeyRangeSet keys, int... columnIndexes) {
+        List<KeyRange> ranges = keys.ranges();
+        ranges.subList(KeyRange.findStartIndex(ranges, block.getKeyRange()), KeyRange.findEndIndex(ranges, block.getKeyRange()))
+                .forEach(range -> block.prefetchPages(range, columnIndexes));
     }
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
