@@ -25,6 +25,7 @@ import java.util.function.Consumer;
  * memory until its last row, so blocks are created in groups that fit the memory budget, with one pass for each group.
  */
 public final class BlockGenerator {
+    private static final String USER = "(generation)";
     private static final int MAX_BLOCK_BYTE_COUNT = 11 << 20;
     private static final int MAX_CONCURRENT_WRITE_COUNT = 3;
     /** A group waits only for work that is running, and its caller can cancel it, so this is a safeguard. */
@@ -47,11 +48,11 @@ public final class BlockGenerator {
     public void generateBlocks(GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
         SeriesSpec spec = BlockMessages.toSeriesSpec(request.getSeries());
         SeriesPartitioner partitioner = new SeriesPartitioner(spec, executor);
-        int groupSize = spec.shuffle() ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT);
-        for (List<Integer> group : Lists.partition(
-                ImmutableList.sortedCopyOf(request.getTargetsMap().keySet()), groupSize)) {
-            try (var _ = budget.reserveStep(
-                    "(generation)", "generating blocks", (long) group.size() * MAX_BLOCK_BYTE_COUNT, QUEUE_TIMEOUT)) {
+List<Integer> remaining = ImmutableList.sortedCopyOf(request.getTargetsMap().keySet());
+while (!remaining.isEmpty()) {
+ try (MemoryBudget.Reservation reservation = budget.openReservation(USER, "generating blocks")) {
+  List<Integer> group = remaining.subList(0, reserveGroup(reservation, remaining.size(), spec.shuffle()));
+  remaining = remaining.subList(group.size(), remaining.size());
                 SortedMap<Integer, GeneratedBlock> blocks = new TreeMap<>();
                 for (int blockIndex : group) {
                     blocks.put(
@@ -63,6 +64,18 @@ public final class BlockGenerator {
                 writeBlocks(blocks, request, listener);
             }
         }
+    }
+
+    /** Returns the size of the next group. Each shuffled group costs a pass over the series, so it takes the free share. */
+    private int reserveGroup(MemoryBudget.Reservation reservation, int remainingCount, boolean isShuffled) {
+        int stepCount = Math.min(remainingCount, isShuffled ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT));
+        long freeCount = (budget.getShareBytes(USER) - budget.getUserBytes(USER)) / MAX_BLOCK_BYTE_COUNT - 1;
+        int largerCount = (int) Math.min(remainingCount, freeCount);
+        if (isShuffled && largerCount > stepCount && reservation.tryResizeInShare((long) largerCount * MAX_BLOCK_BYTE_COUNT)) {
+            return largerCount;
+        }
+        reservation.resize(Math.min((long) stepCount * MAX_BLOCK_BYTE_COUNT, budget.getMaxStepBytes()), QUEUE_TIMEOUT);
+        return stepCount;
     }
 
     /** Removes each block from {@code blocks} as its write starts, which frees its pages. */
