@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -56,6 +57,7 @@ final class RangeSortJob implements Job {
     private final List<TableRange> ranges = new ArrayList<>();
     private final List<Integer> plannedWorkerIds = new ArrayList<>();
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentSkipListMap<>();
+    private final Set<Integer> placedWorkerIds;
     private final BatchSizer sizer;
     /** The time from which each worker that failed or straggled gets no ranges, until it completes an attempt. */
     private final Map<Integer, Long> exclusionNanosByWorker = new HashMap<>();
@@ -79,6 +81,7 @@ final class RangeSortJob implements Job {
             ranges.addAll(assigned);
             plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));
         });
+placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
         sizer = new BatchSizer(rowBytes * ranges.stream().mapToLong(TableRange::rowCount).sum(), rangesByWorker.size());
     }
 
@@ -133,8 +136,10 @@ final class RangeSortJob implements Job {
                 attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue), sources));
             }
         }
+        // The placement leaves out the workers that have no disk room.
+        boolean hasPlacedWorker = !Collections.disjoint(workers.keySet(), placedWorkerIds);
         for (WorkerStatus worker : workers.values()) {
-            if (sizer.hasRoom(worker.id(), worker.coreCount())) {
+            if ((placedWorkerIds.contains(worker.id()) || !hasPlacedWorker) && sizer.hasRoom(worker.id(), worker.coreCount())) {
                 BlockSources current = sources;
                 queues.entrySet().stream()
                         .filter(queue -> !queue.getValue().isEmpty())

@@ -157,9 +157,9 @@ record TableClusterer(
         }
     }
 
-    private void yieldToSearches(WrittenBlock block) {
+    private void yieldToSearches(long byteCount) {
         Clock clock = context.getScheduler().getClock();
-        long endNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(block.getByteCount()) / BUSY_BYTES_PER_SECOND;
+        long endNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(1) / BUSY_BYTES_PER_SECOND * byteCount;
         for (long remainingNanos;
                 sortedRanges.hasOpenSeries() && (remainingNanos = endNanos - clock.getNanos()) > 0; ) {
             context.getScheduler().await(clock.startTimer(Math.min(remainingNanos, POLL_NANOS)));
@@ -185,9 +185,11 @@ record TableClusterer(
             Collection<Map.Entry<TableRange, WrittenBlock>> sorted, RangePlacement ranges) {
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         try {
+            // The search that waited for the sort goes first: even paced copies take a fifth of a worker's core.
+            yieldToSearches(sorted.stream().mapToLong(entry -> entry.getValue().getByteCount()).sum() / 2);
             for (Map.Entry<TableRange, WrittenBlock> entry : sorted) {
                 WrittenBlock block = entry.getValue();
-                yieldToSearches(block);
+                yieldToSearches(block.getByteCount());
                 BlockId id = BlockMessages.fromMessage(block.getId());
                 double position = (double) replicated.size() / sorted.size();
                 replicated.put(

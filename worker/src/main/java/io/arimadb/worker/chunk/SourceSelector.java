@@ -36,13 +36,9 @@ private static final int JOINED_BLOCK_RATIO = 2;
 
     private final Cache<Integer, Long> nanosByWorker;
 
-    /** A moving average, so that a busy network does not cause hedges. */
-    private double meanNanos = (double) MIN_HEDGE_DELAY.toNanos();
+    /** The moving average of the logarithm, which a busy network raises, but hardly a few slow sources. */
+    private double meanLogNanos = Math.log((double) MIN_HEDGE_DELAY.toNanos() / 2);
 
-    /** The moving average of the logarithm, which a few slow sources hardly raise. */
-    private double meanLogNanos;
-
-    private int sampleCount;
 
     SourceSelector(Ticker ticker) {
         nanosByWorker = CacheBuilder.newBuilder()
@@ -53,9 +49,7 @@ private static final int JOINED_BLOCK_RATIO = 2;
 
     synchronized void recordLatency(int workerId, long nanos) {
         nanosByWorker.asMap().merge(workerId, nanos, (average, latest) -> (average + latest) / 2);
-        sampleCount = Math.min(sampleCount + 1, AVERAGED_COUNT);
-        meanLogNanos += (Math.log1p((double) nanos) - meanLogNanos) / sampleCount;
-        meanNanos += (nanos - meanNanos) / AVERAGED_COUNT;
+        meanLogNanos += (Math.log1p((double) nanos) - meanLogNanos) / AVERAGED_COUNT;
     }
 
     /** Records a call that failed or was canceled after {@code nanos}, which is only a lower bound of its latency. */
@@ -88,7 +82,7 @@ private static final int JOINED_BLOCK_RATIO = 2;
     }
 
     synchronized Duration getHedgeDelay() {
-        return Duration.ofNanos(Math.max(MIN_HEDGE_DELAY.toNanos(), (long) (HEDGE_LATENCY_FACTOR * meanNanos)));
+        return Duration.ofNanos(Math.max(MIN_HEDGE_DELAY.toNanos(), (long) (HEDGE_LATENCY_FACTOR * Math.exp(meanLogNanos))));
     }
 
     private Comparator<Integer> createComparator(List<Integer> workerIds) {
