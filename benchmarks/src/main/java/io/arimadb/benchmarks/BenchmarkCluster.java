@@ -1,6 +1,5 @@
 package io.arimadb.benchmarks;
 
-import io.arimadb.testing.ProcessNode;
 import com.google.common.base.Suppliers;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
@@ -8,6 +7,7 @@ import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
 import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.function.Supplier;

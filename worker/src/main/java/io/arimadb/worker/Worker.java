@@ -145,8 +145,7 @@ public final class Worker implements AutoCloseable {
     private void warmUpRedistribution(WorkerConfig config, WorkerDirectory peers) {
         try {
             waitForBlocks(REDISTRIBUTION_WARM_UP_BLOCK_BYTES);
-            new RedistributionWarmUp(config.tls(), executor, memoryBudget)
-                    .runRounds(chunkStore, peers);
+            new RedistributionWarmUp(config.tls(), executor, memoryBudget).runRounds(chunkStore, peers);
             LOGGER.info("Redistribution warm-up finished");
         } catch (ArimadbException e) {
             LOGGER.info("Redistribution warm-up stopped: {}", e.getMessage());

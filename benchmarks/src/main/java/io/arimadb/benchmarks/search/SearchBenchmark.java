@@ -58,13 +58,20 @@ public final class SearchBenchmark implements Callable<Integer> {
     @Option(names = "--in-order", description = "Load the rows in time order instead of shuffled.")
     private boolean loadsInOrder;
 
-    @Option(names = "--restart-after", paramLabel = "SECONDS", description = "Also time a search this long after a restart of every process of the temporary cluster.")
+    @Option(
+            names = "--restart-after",
+            paramLabel = "SECONDS",
+            description = "Also time a search this long after a restart of every process of the temporary cluster.")
     private @Nullable Integer restartDelaySeconds;
 
-    @Option(names = "--evict", description = "Also time a search that must build its chunks again from the clustered blocks.")
+    @Option(
+            names = "--evict",
+            description = "Also time a search that must build its chunks again from the clustered blocks.")
     private boolean timesEviction;
 
-    @Option(names = "--second-column", description = "Also time a second column, in a copy of the table that passes through a coordinator.")
+    @Option(
+            names = "--second-column",
+            description = "Also time a second column, in a copy of the table that passes through a coordinator.")
     private boolean timesSecondColumn;
 
     @Option(names = "--warm-searches", description = "Warm searches after each cold one. Each is then repeated.")
@@ -78,7 +85,10 @@ public final class SearchBenchmark implements Callable<Integer> {
             description = "Seconds to wait before the warm searches, during which second copies are made.")
     private int pauseSeconds;
 
-    @Option(names = "--keep", description = "Keep the tables, and reuse those that exist. With --connect, this times a search after your own restart.")
+    @Option(
+            names = "--keep",
+            description =
+                    "Keep the tables, and reuse those that exist. With --connect, this times a search after your own restart.")
     private boolean keepsTables;
 
     @Option(names = "--verify", description = "Compare each series' models with a sequential fit in this process.")
@@ -89,7 +99,9 @@ public final class SearchBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
-        checkArgument(restartDelaySeconds == null || !cluster.usesRunningCluster(), "--restart-after cannot be used with --connect");
+        checkArgument(
+                restartDelaySeconds == null || !cluster.usesRunningCluster(),
+                "--restart-after cannot be used with --connect");
         for (int runIndex = 0; runIndex < runCount; runIndex++) {
             SeriesSpec spec = series.createSpec(runIndex);
             originalModels.clear();
@@ -104,7 +116,8 @@ public final class SearchBenchmark implements Callable<Integer> {
             try (Connection connection = cluster.connect()) {
                 SearchClient client = createClient(connection, spec);
                 if (restartDelaySeconds != null) {
-                    checkOriginalModels(timeSearch(client, "after a restart", series.drawOrders(random), spec.rowCount()));
+                    checkOriginalModels(
+                            timeSearch(client, "after a restart", series.drawOrders(random), spec.rowCount()));
                 }
                 if (timesSecondColumn) {
                     timeSecondColumn(client, series.drawOrders(random), spec.rowCount());
@@ -119,7 +132,8 @@ public final class SearchBenchmark implements Callable<Integer> {
     }
 
     private SearchClient createClient(Connection connection, SeriesSpec spec) {
-        String table = "bench_%s_%s_%s%s".formatted(series.shape, spec.rowCount(), spec.seed(), loadsInOrder ? "_ordered" : "");
+        String table = "bench_%s_%s_%s%s"
+                .formatted(series.shape, spec.rowCount(), spec.seed(), loadsInOrder ? "_ordered" : "");
         return new SearchClient(connection, Ascii.toLowerCase(table), spec.getKeyStep());
     }
 
@@ -167,7 +181,8 @@ public final class SearchBenchmark implements Callable<Integer> {
     private void timeSecondColumn(SearchClient client, String orders, long rowCount) throws SQLException {
         SearchClient copy = client.copyWithSecondColumn();
         checkOriginalModels(copy.runSearch(orders).models());
-        checkOriginalModels(recordSearch("second column", copy.runSearch(SearchClient.SECOND_COLUMN, orders), rowCount));
+        checkOriginalModels(
+                recordSearch("second column", copy.runSearch(SearchClient.SECOND_COLUMN, orders), rowCount));
         copy.dropTable();
     }
 

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 public record SearchClient(Connection connection, String table, long keyStep) {
     public static final String TWELVE_ORDERS = "(0..3,1,0..2)";
 
-static final String SECOND_COLUMN = "second_value";
+    static final String SECOND_COLUMN = "second_value";
 
     /**
      * The outcome of one search.
@@ -62,15 +62,16 @@ static final String SECOND_COLUMN = "second_value";
                         spec.mean(),
                         spec.noiseScale(),
                         spec.seed(),
-shuffles,
-Ascii.toLowerCase(spec.shape().name())));
+                        shuffles,
+                        Ascii.toLowerCase(spec.shape().name())));
     }
 
     /** Replaces a table that has these rows, with each value also in {@link #SECOND_COLUMN}. */
     SearchClient copyWithSecondColumn() throws SQLException {
         SearchClient copy = new SearchClient(connection, table + "_wide", keyStep);
         copy.dropTable();
-        execute("CREATE TABLE %s WITH (time_column = 'ts') AS SELECT ts, value, value AS %s FROM %s".formatted(copy.table, SECOND_COLUMN, table));
+        execute("CREATE TABLE %s WITH (time_column = 'ts') AS SELECT ts, value, value AS %s FROM %s"
+                .formatted(copy.table, SECOND_COLUMN, table));
         return copy;
     }
 
@@ -93,7 +94,7 @@ Ascii.toLowerCase(spec.shape().name())));
         try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?)")) {
             statement.setString(1, table);
             statement.setString(2, column);
-statement.setString(3, orders);
+            statement.setString(3, orders);
             ResultSet rows = statement.executeQuery();
             double seconds = (System.nanoTime() - startNanos) / 1e9;
             while (rows.next()) {

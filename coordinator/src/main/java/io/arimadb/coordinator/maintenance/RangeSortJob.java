@@ -1,9 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
-import java.util.Set;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
@@ -32,6 +29,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -81,8 +79,9 @@ final class RangeSortJob implements Job {
             ranges.addAll(assigned);
             plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));
         });
-placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
-        sizer = new BatchSizer(rowBytes * ranges.stream().mapToLong(TableRange::rowCount).sum(), rangesByWorker.size());
+        placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
+        sizer = new BatchSizer(
+                rowBytes * ranges.stream().mapToLong(TableRange::rowCount).sum(), rangesByWorker.size());
     }
 
     /** Returns the blocks that have been sorted so far, in key order, each with its one replica. */
@@ -139,7 +138,8 @@ placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
         // The placement leaves out the workers that have no disk room.
         boolean hasPlacedWorker = !Collections.disjoint(workers.keySet(), placedWorkerIds);
         for (WorkerStatus worker : workers.values()) {
-            if ((placedWorkerIds.contains(worker.id()) || !hasPlacedWorker) && sizer.hasRoom(worker.id(), worker.coreCount())) {
+            if ((placedWorkerIds.contains(worker.id()) || !hasPlacedWorker)
+                    && sizer.hasRoom(worker.id(), worker.coreCount())) {
                 BlockSources current = sources;
                 queues.entrySet().stream()
                         .filter(queue -> !queue.getValue().isEmpty())
@@ -147,8 +147,8 @@ placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
                                 || ranges.get(queue.getValue().getLast()).isUnsorted())
                         .map(Map.Entry::getValue)
                         .max(Comparator.comparingInt(Deque::size))
-                        .ifPresent(queue ->
-                                attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue.reversed()), current)));
+                        .ifPresent(queue -> attempts.add(
+                                new SortAttempt(worker.id(), takeBatch(worker.id(), queue.reversed()), current)));
             }
         }
         return attempts;
@@ -159,7 +159,7 @@ placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
     }
 
     private List<Integer> takeBatch(int workerId, Deque<Integer> queue) {
-long batchBytes = sizer.getBatchBytes(workerId);
+        long batchBytes = sizer.getBatchBytes(workerId);
         List<Integer> batch = new ArrayList<>();
         long rowCount = 0;
         do {
@@ -176,7 +176,7 @@ long batchBytes = sizer.getBatchBytes(workerId);
         private final int workerId;
         private final List<Integer> indexes;
         private final BlockSources batchSources;
-private final long byteCount;
+        private final long byteCount;
 
         /** Each attempt has its own block ids, since rows with equal keys can arrive in another order. */
         private final int firstSequence = blockCount;
@@ -186,8 +186,11 @@ private final long byteCount;
             this.indexes = indexes;
             this.batchSources = batchSources;
             blockCount += indexes.size();
-            byteCount = rowBytes * indexes.stream().mapToLong(index -> ranges.get(index).rowCount()).sum();
-sizer.startBatch(workerId, byteCount);
+            byteCount = rowBytes
+                    * indexes.stream()
+                            .mapToLong(index -> ranges.get(index).rowCount())
+                            .sum();
+            sizer.startBatch(workerId, byteCount);
         }
 
         @Override
@@ -213,11 +216,13 @@ sizer.startBatch(workerId, byteCount);
             finishedCount++;
             finishedNanos += elapsedNanos;
             fetchedByteCount.add(response.getFetchedByteCount());
-long newRowCount = 0;
-for (int i = 0; i < indexes.size(); i++) {
- if (blocksByIndex.putIfAbsent(indexes.get(i), response.getBlocks(i)) == null) { newRowCount += ranges.get(indexes.get(i)).rowCount(); }
-}
-sizer.endBatch(workerId, byteCount, rowBytes * newRowCount);
+            long newRowCount = 0;
+            for (int i = 0; i < indexes.size(); i++) {
+                if (blocksByIndex.putIfAbsent(indexes.get(i), response.getBlocks(i)) == null) {
+                    newRowCount += ranges.get(indexes.get(i)).rowCount();
+                }
+            }
+            sizer.endBatch(workerId, byteCount, rowBytes * newRowCount);
         }
 
         @Override

@@ -186,7 +186,10 @@ record TableClusterer(
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         try {
             // The search that waited for the sort goes first: even paced copies take a fifth of a worker's core.
-            yieldToSearches(sorted.stream().mapToLong(entry -> entry.getValue().getByteCount()).sum() / 2);
+            yieldToSearches(sorted.stream()
+                            .mapToLong(entry -> entry.getValue().getByteCount())
+                            .sum()
+                    / 2);
             for (Map.Entry<TableRange, WrittenBlock> entry : sorted) {
                 WrittenBlock block = entry.getValue();
                 yieldToSearches(block.getByteCount());

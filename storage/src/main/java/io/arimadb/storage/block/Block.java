@@ -1,10 +1,10 @@
 package io.arimadb.storage.block;
 
-import com.google.common.primitives.Ints;
 import static io.arimadb.storage.codec.PageCodec.PADDING_BYTES;
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CorruptDataException;

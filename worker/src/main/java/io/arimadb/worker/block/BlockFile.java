@@ -56,9 +56,11 @@ final class BlockFile {
                     byteCount < MIN_MAPPED_BYTE_COUNT
                             ? Block.wrap(MemorySegment.ofArray(Files.readAllBytes(getPath())), corruptionListener)
                             : mapping.readSegment(file -> {
- // Covers a usual header, whose page fault would read the device's whole read-ahead window.
- file.asSlice(0, MIN_MAPPED_BYTE_COUNT).load();
- return new Block(file, mapping, corruptionListener); }));
+                                // Covers a usual header, whose page fault would read the device's whole read-ahead
+                                // window.
+                                file.asSlice(0, MIN_MAPPED_BYTE_COUNT).load();
+                                return new Block(file, mapping, corruptionListener);
+                            }));
             openBlock = new SoftReference<>(block);
         }
         return block;

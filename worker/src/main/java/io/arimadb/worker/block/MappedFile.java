@@ -1,6 +1,5 @@
 package io.arimadb.worker.block;
 
-import java.io.UncheckedIOException;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.arimadb.common.ArimadbException;
@@ -8,6 +7,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.CorruptDataException;
 import io.arimadb.storage.block.Block;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;

@@ -84,7 +84,7 @@ final class BlockSliceReader {
         for (SourceBlock source : listBlocks(request.getBlocksList())) {
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
-prefetchPages(block, keys, columnIndexes);
+            prefetchPages(block, keys, columnIndexes);
             for (int i = 0; i < ranges.size(); i++) {
                 int offset = output.size();
                 scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output);
@@ -106,7 +106,9 @@ prefetchPages(block, keys, columnIndexes);
 
     private static void prefetchPages(Block block, KeyRangeSet keys, int... columnIndexes) {
         List<KeyRange> ranges = keys.ranges();
-        ranges.subList(KeyRange.findStartIndex(ranges, block.getKeyRange()), KeyRange.findEndIndex(ranges, block.getKeyRange()))
+        ranges.subList(
+                        KeyRange.findStartIndex(ranges, block.getKeyRange()),
+                        KeyRange.findEndIndex(ranges, block.getKeyRange()))
                 .forEach(range -> block.prefetchPages(range, columnIndexes));
     }
 

@@ -1,6 +1,7 @@
 package io.arimadb.worker.chunk;
 
 import static io.arimadb.worker.chunk.BufferPool.BUFFER_BYTES;
+
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -8,8 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 
 /** Holds rows in transit in the buffers of a pool. A lease that is never released is collected as usual. Thread-safe. */
 final class BufferLease {
@@ -25,7 +24,7 @@ final class BufferLease {
         List<ByteString> pieces = new ArrayList<>();
         for (int offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
             int length = Math.min(BUFFER_BYTES, byteCount - offset);
-byte[] buffer = length == BUFFER_BYTES ? pool.takeBuffer() : new byte[length];
+            byte[] buffer = length == BUFFER_BYTES ? pool.takeBuffer() : new byte[length];
             ByteStreams.readFully(input, buffer);
             // Added after the write, because a canceled call can still be receiving during the release.
             if (length == BUFFER_BYTES) {

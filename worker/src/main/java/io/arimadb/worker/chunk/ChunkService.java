@@ -1,6 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import java.time.Duration;
 import com.google.common.collect.Lists;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -30,6 +29,7 @@ import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.Block;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -47,7 +47,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BlockWriter blockWriter;
     private final BlockSliceReader sliceReader;
     private final RowFetcher fetcher;
-private final BufferPool buffers;
+    private final BufferPool buffers;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
 
@@ -67,8 +67,8 @@ private final BufferPool buffers;
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.fetcher = new RowFetcher(peers);
-this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
-RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
+        this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
+        RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
         this.loader = new ChunkLoader(
                 store, new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange))::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
@@ -86,17 +86,20 @@ RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budge
 
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
-BufferLease lease = buffers.openLease();
-// The caller holds a reservation, and so may this worker's own fetches from it. Waiting here could deadlock.
-try (MemoryBudget.Reservation reservation = budget.openReservation("(transfers)", "sending rows")) {
-RpcCalls.respondInterruptibly(observer, () -> {
- FetchRowsResponse response = request.getRelayedSourcesCount() == 0
+        BufferLease lease = buffers.openLease();
+        // The caller holds a reservation, and so may this worker's own fetches from it. Waiting here could deadlock.
+        try (MemoryBudget.Reservation reservation = budget.openReservation("(transfers)", "sending rows")) {
+            RpcCalls.respondInterruptibly(observer, () -> {
+                FetchRowsResponse response = request.getRelayedSourcesCount() == 0
                         ? sliceReader.fetchRows(request, lease)
-                        : fetcher.fetchRows(request.toBuilder().clearRelayedSources().build(), request.getRelayedSourcesList(), lease);
- reservation.forceResize(response.getSerializedSize());
- return response;
-});
-}
+                        : fetcher.fetchRows(
+                                request.toBuilder().clearRelayedSources().build(),
+                                request.getRelayedSourcesList(),
+                                lease);
+                reservation.forceResize(response.getSerializedSize());
+                return response;
+            });
+        }
         // Only the serialization of the response reads the buffers, and it has finished.
         lease.releaseBuffers();
     }

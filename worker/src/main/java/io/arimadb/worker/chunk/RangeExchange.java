@@ -22,7 +22,12 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /** The receiving side of a redistribution: pulls the slices of key ranges from this worker's blocks and from its peers'. */
-record RangeExchange(BlockSliceReader sliceReader, RowFetcher fetcher, FairExecutor executor, MemoryBudget budget, BufferPool buffers) {
+record RangeExchange(
+        BlockSliceReader sliceReader,
+        RowFetcher fetcher,
+        FairExecutor executor,
+        MemoryBudget budget,
+        BufferPool buffers) {
     /** A batch waits only for batches that are running, and its caller can cancel it, so this is a safeguard. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
 

@@ -1,9 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import java.time.Duration;
-import java.util.Set;
-import io.arimadb.rpc.proto.CountKeysRequest;
-import io.arimadb.rpc.proto.SortRangesRequest;
 import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -17,10 +13,9 @@ import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
-import io.arimadb.rpc.proto.BuildChunksRequest;
-import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.KeyGrid;
-import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -28,8 +23,10 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,8 +48,10 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
     private static final int MAX_CONNECTED_PEER_COUNT = 255;
 
     private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION);
-    private static final KeyGrid GRID =
-            KeyGrid.newBuilder().setWidthLog2(RANGE_ROWS_LOG2).setIntervalCount(RANGE_COUNT).build();
+    private static final KeyGrid GRID = KeyGrid.newBuilder()
+            .setWidthLog2(RANGE_ROWS_LOG2)
+            .setIntervalCount(RANGE_COUNT)
+            .build();
 
     /** Takes a few seconds of processor time, and pauses while {@code workerStore} is in use. */
     public void runRounds(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
@@ -67,7 +66,12 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
             ChunkService service = new ChunkService(
-                    store, id -> blocks.get(id.sequence()), bytes -> Block.wrap(bytes).verifyPages(), directory, executor, budget);
+                    store,
+                    id -> blocks.get(id.sequence()),
+                    bytes -> Block.wrap(bytes).verifyPages(),
+                    directory,
+                    executor,
+                    budget);
             ChunkClient client = new ChunkClient(directory);
             try (RpcServer server = RpcServer.start(host, 0, tls, List.of(service))) {
                 directory.update(Map.of(0, new NodeAddress(host, server.getPort())));
@@ -95,15 +99,17 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
 
     /** Half of the ranges have full precision and half have decimals, which are encoded differently. */
     private static List<Block> createShuffledBlocks() {
-        List<RowBatch.Builder> builders =
-                Stream.generate(() -> RowBatch.builder(COLUMN_TYPES)).limit(BLOCK_COUNT).toList();
+        List<RowBatch.Builder> builders = Stream.generate(() -> RowBatch.builder(COLUMN_TYPES))
+                .limit(BLOCK_COUNT)
+                .toList();
         SplittableRandom random = new SplittableRandom(0);
         double value = 0;
         for (int key = 0; key < RANGE_COUNT << RANGE_ROWS_LOG2; key++) {
             value += random.nextGaussian();
             RowBatch.Builder builder = builders.get(random.nextInt(BLOCK_COUNT));
             builder.appendLong(0, key);
-            builder.appendDouble(1, (key >> RANGE_ROWS_LOG2) < RANGE_COUNT / 2 ? value : Math.rint(value * 1000) / 1000);
+            builder.appendDouble(
+                    1, (key >> RANGE_ROWS_LOG2) < RANGE_COUNT / 2 ? value : Math.rint(value * 1000) / 1000);
             builder.endRow();
         }
         return IntStream.range(0, BLOCK_COUNT)
@@ -126,7 +132,9 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                     .addBlocks(BlockRun.newBuilder().addAllSequences(sequences)));
         }
         for (KeyRange interval : ChunkMessages.listIntervals(List.of(GRID))) {
-            request.addRangesBuilder().setKeys(BlockMessages.toMessage(interval)).setRowCount(1 << RANGE_ROWS_LOG2);
+            request.addRangesBuilder()
+                    .setKeys(BlockMessages.toMessage(interval))
+                    .setRowCount(1 << RANGE_ROWS_LOG2);
         }
         return request.build();
     }

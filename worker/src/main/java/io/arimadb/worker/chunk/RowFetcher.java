@@ -1,21 +1,19 @@
 package io.arimadb.worker.chunk;
 
-import java.util.Comparator;
-import com.google.common.collect.ImmutableList;
-import io.arimadb.common.ArimadbException;
 import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Fetches key ranges from other workers' blocks, directly or through relays, and hedges on other replicas. */
@@ -53,38 +51,56 @@ final class RowFetcher {
                 .asMap()
                 .forEach((relayId, relayed) ->
                         fetches.add(() -> fetchThroughRelay(template, relayId, List.copyOf(relayed), lease)));
-        selector.groupSources(sources.stream().filter(source -> !source.hasRelayWorkerId()).toList())
+        selector.groupSources(sources.stream()
+                        .filter(source -> !source.hasRelayWorkerId())
+                        .toList())
                 .asMap()
-                .forEach((workerId, grouped) -> fetches.add(() -> fetchGroup(template, workerId, List.copyOf(grouped), lease)));
+                .forEach((workerId, grouped) ->
+                        fetches.add(() -> fetchGroup(template, workerId, List.copyOf(grouped), lease)));
         return TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
     }
 
     /** Fetches {@code sources} in one call on {@code workerId}, and hedges by fetching each from its other replicas. */
-    private FetchRowsResponse fetchGroup(FetchRowsRequest template, int workerId, List<BlockSource> sources, BufferLease lease) {
+    private FetchRowsResponse fetchGroup(
+            FetchRowsRequest template, int workerId, List<BlockSource> sources, BufferLease lease) {
         if (sources.size() == 1) {
-            return fetchSource(template, sources.getFirst(), selector.orderSources(sources.getFirst().getWorkerIdsList()), lease);
+            return fetchSource(
+                    template,
+                    sources.getFirst(),
+                    selector.orderSources(sources.getFirst().getWorkerIdsList()),
+                    lease);
         }
         FetchRowsRequest.Builder request = template.toBuilder();
         sources.forEach(source -> request.addAllBlocks(source.getBlocksList()));
         List<Supplier<FetchRowsResponse>> routes = List.of(
                 () -> fetchFromWorker(workerId, request.build(), lease),
-                () -> combineResponses(template, TaskGroup.mapConcurrently(sources, source -> fetchSource(
+                () -> combineResponses(
                         template,
-                        source,
-                        ImmutableList.sortedCopyOf(Comparator.comparing(id -> id == workerId), source.getWorkerIdsList()),
-                        lease))));
+                        TaskGroup.mapConcurrently(
+                                sources,
+                                source -> fetchSource(
+                                        template,
+                                        source,
+                                        ImmutableList.sortedCopyOf(
+                                                Comparator.comparing(id -> id == workerId), source.getWorkerIdsList()),
+                                        lease))));
         return peers.getScheduler().callAnyTarget(routes, selector.getHedgeDelay(), Supplier::get);
     }
 
-    private FetchRowsResponse fetchSource(FetchRowsRequest template, BlockSource source, List<Integer> workerIds, BufferLease lease) {
-        FetchRowsRequest request = template.toBuilder().addAllBlocks(source.getBlocksList()).build();
-        return peers.getScheduler().callAnyWorker(workerIds, selector.getHedgeDelay(), workerId -> fetchFromWorker(workerId, request, lease));
+    private FetchRowsResponse fetchSource(
+            FetchRowsRequest template, BlockSource source, List<Integer> workerIds, BufferLease lease) {
+        FetchRowsRequest request =
+                template.toBuilder().addAllBlocks(source.getBlocksList()).build();
+        return peers.getScheduler()
+                .callAnyWorker(
+                        workerIds, selector.getHedgeDelay(), workerId -> fetchFromWorker(workerId, request, lease));
     }
 
     private FetchRowsResponse fetchFromWorker(int workerId, FetchRowsRequest request, BufferLease lease) {
         long startNanos = System.nanoTime();
         try {
-            FetchRowsResponse response = peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request));
+            FetchRowsResponse response =
+                    peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request));
             selector.recordLatency(workerId, System.nanoTime() - startNanos);
             return response;
         } catch (ArimadbException e) {
@@ -103,6 +119,7 @@ final class RowFetcher {
                 () -> peers.call(relayId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)),
                 () -> fetchRows(template, sources, lease));
         // The relay gets the time to hedge by itself first.
-        return peers.getScheduler().callAnyTarget(routes, selector.getHedgeDelay().multipliedBy(3), Supplier::get);
+        return peers.getScheduler()
+                .callAnyTarget(routes, selector.getHedgeDelay().multipliedBy(3), Supplier::get);
     }
 }

@@ -1,11 +1,11 @@
 package io.arimadb.worker.chunk;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.arimadb.storage.GridSorter;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteWriter;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The buffers that a compute thread reuses between the tasks of a redistribution, whose reservations cover them. */
 record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, ByteWriter output) {
@@ -13,11 +13,15 @@ record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, Byte
 
     /** Returns the calling thread's buffers, with an empty {@code output}. */
     static Scratch acquire() {
-        Scratch scratch = BY_THREAD.computeIfAbsent(Thread.currentThread(), _ -> new Scratch(new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter()));
+        Scratch scratch = BY_THREAD.computeIfAbsent(
+                Thread.currentThread(),
+                _ -> new Scratch(new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter()));
         scratch.output.clear();
         return scratch;
     }
 
-/** A running task keeps the buffers that it has acquired. */
-static void discardAll() { BY_THREAD.clear(); }
+    /** A running task keeps the buffers that it has acquired. */
+    static void discardAll() {
+        BY_THREAD.clear();
+    }
 }

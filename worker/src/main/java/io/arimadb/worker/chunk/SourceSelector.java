@@ -1,19 +1,20 @@
 package io.arimadb.worker.chunk;
 
 import static java.util.Objects.requireNonNull;
-import java.util.IdentityHashMap;
-import java.util.HashMap;
-import java.util.Collections;
-import io.arimadb.rpc.proto.BlockSource;
-import io.arimadb.rpc.proto.BlockRun;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ImmutableList;
+
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.arimadb.rpc.proto.BlockRun;
+import io.arimadb.rpc.proto.BlockSource;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,7 +30,7 @@ final class SourceSelector {
     private static final double SLOW_LATENCY_FACTOR = 2;
 
     /** A source joins one with this many times its blocks. Joining equals would undo the spreading of the load. */
-private static final int JOINED_BLOCK_RATIO = 2;
+    private static final int JOINED_BLOCK_RATIO = 2;
 
     private static final Duration RETENTION = Duration.ofSeconds(10);
     private static final int AVERAGED_COUNT = 16;
@@ -38,7 +39,6 @@ private static final int JOINED_BLOCK_RATIO = 2;
 
     /** The moving average of the logarithm, which a busy network raises, but hardly a few slow sources. */
     private double meanLogNanos = Math.log((double) MIN_HEDGE_DELAY.toNanos() / 2);
-
 
     SourceSelector(Ticker ticker) {
         nanosByWorker = CacheBuilder.newBuilder()
@@ -69,12 +69,14 @@ private static final int JOINED_BLOCK_RATIO = 2;
     synchronized ListMultimap<Integer, BlockSource> groupSources(List<BlockSource> sources) {
         Map<BlockSource, Integer> workerIdsBySource = new IdentityHashMap<>();
         Map<Integer, Integer> blockCountsByWorker = new HashMap<>();
-        for (BlockSource source : ImmutableList.sortedCopyOf(Comparator.comparingInt(SourceSelector::countBlocks).reversed(), sources)) {
+        for (BlockSource source : ImmutableList.sortedCopyOf(
+                Comparator.comparingInt(SourceSelector::countBlocks).reversed(), sources)) {
             int blockCount = countBlocks(source);
             int workerId = Collections.min(
                     source.getWorkerIdsList(),
                     createComparator(source.getWorkerIdsList())
-                            .thenComparing(id -> blockCountsByWorker.getOrDefault(id, 0) < JOINED_BLOCK_RATIO * blockCount));
+                            .thenComparing(
+                                    id -> blockCountsByWorker.getOrDefault(id, 0) < JOINED_BLOCK_RATIO * blockCount));
             workerIdsBySource.put(source, workerId);
             blockCountsByWorker.putIfAbsent(workerId, blockCount);
         }
@@ -82,7 +84,8 @@ private static final int JOINED_BLOCK_RATIO = 2;
     }
 
     synchronized Duration getHedgeDelay() {
-        return Duration.ofNanos(Math.max(MIN_HEDGE_DELAY.toNanos(), (long) (HEDGE_LATENCY_FACTOR * Math.exp(meanLogNanos))));
+        return Duration.ofNanos(
+                Math.max(MIN_HEDGE_DELAY.toNanos(), (long) (HEDGE_LATENCY_FACTOR * Math.exp(meanLogNanos))));
     }
 
     private Comparator<Integer> createComparator(List<Integer> workerIds) {
@@ -92,6 +95,8 @@ private static final int JOINED_BLOCK_RATIO = 2;
     }
 
     private static int countBlocks(BlockSource source) {
-        return source.getBlocksList().stream().mapToInt(BlockRun::getSequencesCount).sum();
+        return source.getBlocksList().stream()
+                .mapToInt(BlockRun::getSequencesCount)
+                .sum();
     }
 }

@@ -19,7 +19,8 @@ class BufferPoolTest {
         List<byte[]> buffers = Stream.generate(pool::takeBuffer).limit(100).toList();
         pool.returnBuffers(buffers);
         assertThat(budget.getReservedBytes()).isEqualTo(20 * BufferPool.BUFFER_BYTES);
-        assertThat(Stream.generate(pool::takeBuffer).limit(100).filter(buffers::contains)).hasSize(20);
+        assertThat(Stream.generate(pool::takeBuffer).limit(100).filter(buffers::contains))
+                .hasSize(20);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package io.arimadb.worker.block.generator;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -48,11 +47,12 @@ public final class BlockGenerator {
     public void generateBlocks(GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
         SeriesSpec spec = BlockMessages.toSeriesSpec(request.getSeries());
         SeriesPartitioner partitioner = new SeriesPartitioner(spec, executor);
-List<Integer> remaining = ImmutableList.sortedCopyOf(request.getTargetsMap().keySet());
-while (!remaining.isEmpty()) {
- try (MemoryBudget.Reservation reservation = budget.openReservation(USER, "generating blocks")) {
-  List<Integer> group = remaining.subList(0, reserveGroup(reservation, remaining.size(), spec.shuffle()));
-  remaining = remaining.subList(group.size(), remaining.size());
+        List<Integer> remaining =
+                ImmutableList.sortedCopyOf(request.getTargetsMap().keySet());
+        while (!remaining.isEmpty()) {
+            try (MemoryBudget.Reservation reservation = budget.openReservation(USER, "generating blocks")) {
+                List<Integer> group = remaining.subList(0, reserveGroup(reservation, remaining.size(), spec.shuffle()));
+                remaining = remaining.subList(group.size(), remaining.size());
                 SortedMap<Integer, GeneratedBlock> blocks = new TreeMap<>();
                 for (int blockIndex : group) {
                     blocks.put(
@@ -68,10 +68,13 @@ while (!remaining.isEmpty()) {
 
     /** Returns the size of the next group. Each shuffled group costs a pass over the series, so it takes the free share. */
     private int reserveGroup(MemoryBudget.Reservation reservation, int remainingCount, boolean isShuffled) {
-        int stepCount = Math.min(remainingCount, isShuffled ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT));
+        int stepCount = Math.min(
+                remainingCount, isShuffled ? maxGroupSize : Math.min(maxGroupSize, MAX_CONCURRENT_WRITE_COUNT));
         long freeCount = (budget.getShareBytes(USER) - budget.getUserBytes(USER)) / MAX_BLOCK_BYTE_COUNT - 1;
         int largerCount = (int) Math.min(remainingCount, freeCount);
-        if (isShuffled && largerCount > stepCount && reservation.tryResizeInShare((long) largerCount * MAX_BLOCK_BYTE_COUNT)) {
+        if (isShuffled
+                && largerCount > stepCount
+                && reservation.tryResizeInShare((long) largerCount * MAX_BLOCK_BYTE_COUNT)) {
             return largerCount;
         }
         reservation.resize(Math.min((long) stepCount * MAX_BLOCK_BYTE_COUNT, budget.getMaxStepBytes()), QUEUE_TIMEOUT);
