@@ -20,6 +20,8 @@ public final class ChunkValues {
     /** Independent of the hardware's vector width, because it determines the summation order. */
     public static final int LANE_COUNT = 8;
 
+    private static final int TILE_LENGTH = 256;
+
     private final MemorySegment segment;
     private final int rowCount;
     private final BiFunction<StatisticKey, Supplier<?>, Object> statistics;
@@ -84,20 +86,22 @@ public final class ChunkValues {
         Objects.checkFromIndexSize(firstIndex, count, rowCount);
         double[] values = new double[count];
         int laneLength = getLaneLength();
-        int interleavedCount = Math.min(count, laneLength * LANE_COUNT - firstIndex);
-        int copiedCount = 0;
-        while (copiedCount < interleavedCount) {
-            int step = (firstIndex + copiedCount) % laneLength;
-            long firstElement = (long) step * LANE_COUNT + (firstIndex + copiedCount) / laneLength;
-            int runLength = Math.min(laneLength - step, interleavedCount - copiedCount);
-            for (int i = 0; i < runLength; i++) {
-                values[copiedCount + i] =
-                        segment.getAtIndex(JAVA_DOUBLE_UNALIGNED, firstElement + (long) i * LANE_COUNT);
+        int interleavedCount = Math.clamp((long) laneLength * LANE_COUNT - firstIndex, 0, count);
+        if (interleavedCount > 0) {
+            int endIndex = firstIndex + interleavedCount;
+            // A range of several lanes is read a tile at a time, so that they share each cache line.
+            int tileLength = interleavedCount > laneLength ? TILE_LENGTH : laneLength;
+            for (int step = 0; step < laneLength; step += tileLength) {
+                for (int lane = firstIndex / laneLength; lane * laneLength < endIndex; lane++) {
+                    int start = Math.max(firstIndex, lane * laneLength + step);
+                    int end = Math.min(endIndex, lane * laneLength + Math.min(laneLength, step + tileLength));
+                    long firstElement = (long) (start - lane * laneLength) * LANE_COUNT + lane;
+                    copyLane(firstElement, values, start - firstIndex, end - start);
+                }
             }
-            copiedCount += runLength;
         }
-        long tailOffset = getByteSize(firstIndex + copiedCount);
-        MemorySegment.copy(segment, JAVA_DOUBLE_UNALIGNED, tailOffset, values, copiedCount, count - copiedCount);
+        long tailOffset = getByteSize(firstIndex + interleavedCount);
+        MemorySegment.copy(segment, JAVA_DOUBLE_UNALIGNED, tailOffset, values, interleavedCount, count - interleavedCount);
         return values;
     }
 
@@ -107,5 +111,11 @@ public final class ChunkValues {
      */
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return type.cast(statistics.apply(key, computation));
+    }
+
+    private void copyLane(long firstElement, double[] target, int targetIndex, int count) {
+        for (int i = 0; i < count; i++) {
+            target[targetIndex + i] = segment.getAtIndex(JAVA_DOUBLE_UNALIGNED, firstElement + (long) i * LANE_COUNT);
+        }
     }
 }

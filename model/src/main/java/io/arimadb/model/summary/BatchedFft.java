@@ -32,8 +32,8 @@ final class BatchedFft {
         cosines = new double[size];
         sines = new double[size];
         for (int i = 0; i < size; i++) {
-            cosines[i] = StrictMath.cos(2 * Math.PI * i / size);
-            sines[i] = -StrictMath.sin(2 * Math.PI * i / size);
+            cosines[i] = computeCosine((double) i / size);
+            sines[i] = computeCosine((double) i / size + 0.25);
         }
     }
 
@@ -42,44 +42,81 @@ final class BatchedFft {
         return INSTANCES.computeIfAbsent(size, BatchedFft::new);
     }
 
-    /** Returns the index in the output of {@link #transform} of the element for {@code frequency}. */
-    int getOutputIndex(int frequency) {
-        return Integer.reverse(frequency) >>> (Integer.numberOfLeadingZeros(size) + 1);
+    /** Returns {@code cos(2 pi turns)}. The angle is reduced before it is rounded, which keeps the error below one ulp of 1. */
+    static double computeCosine(double turns) {
+        double reduced = Math.abs(turns - Math.rint(turns));
+        if (reduced > 0.25) {
+            return -computeCosine(0.5 - reduced);
+        }
+        return reduced > 0.125 ? StrictMath.sin(2 * Math.PI * (0.25 - reduced)) : StrictMath.cos(2 * Math.PI * reduced);
     }
 
     /** Transforms in place by decimation in frequency, leaving the output in bit-reversed order. */
     void transform(double[] data) {
         transformRange(data, 0, size);
-        if (Integer.numberOfTrailingZeros(size) % 2 == 1) {
-            for (int position = 0; position < size / 2 * STRIDE; position += SPECIES.length()) {
-                applyRadix2Butterfly(data, position + position / STRIDE * STRIDE);
-            }
-        }
+    }
+
+    /** The same transform by decimation in time, from input in bit-reversed order to output in natural order. */
+    void transformReversed(double[] data) {
+        transformReversedRange(data, 0, size);
     }
 
     /** Recurses depth first until a range fits in the level 1 cache. */
     private void transformRange(double[] data, int first, int length) {
         if (length > CACHED_LENGTH) {
-            applyRadix4(data, first, length);
+            applyRadix4(data, first, length, length);
             for (int start = first; start < first + length; start += length / 4) {
                 transformRange(data, start, length / 4);
             }
             return;
         }
-        for (int span = length; span >= 4; span /= 4) {
-            for (int start = first; start < first + length; start += span) {
-                applyRadix4(data, start, span);
+        int span = length;
+        for (; span >= 4; span /= 4) {
+            applyRadix4(data, first, length, span);
+        }
+        if (span == 2) {
+            applyRadix2(data, first, length);
+        }
+    }
+
+    private void transformReversedRange(double[] data, int first, int length) {
+        if (length == 2) {
+            applyRadix2(data, first, length);
+        } else if (length > 2) {
+            for (int start = first; start < first + length; start += length / 4) {
+                transformReversedRange(data, start, length / 4);
+            }
+            for (int position = 0; position < length / 4 * LANE_COUNT; position += SPECIES.length()) {
+                applyReversedButterfly(
+                        data,
+                        first * STRIDE + getRealIndex(position),
+                        length / 4 * STRIDE,
+                        position / LANE_COUNT * (size / length));
             }
         }
     }
 
-    private void applyRadix4(double[] data, int start, int span) {
-        int quarter = span / 4 * STRIDE;
+    /** Returns the index of the real part of lane {@code position % LANE_COUNT} of element {@code position / LANE_COUNT}. */
+    static int getRealIndex(int position) {
+        return position + (position & -LANE_COUNT);
+    }
+
+    /** One loop for all spans of the range, since a short span has too few butterflies to pay for a loop of its own. */
+    private void applyRadix4(double[] data, int first, int length, int span) {
         int twiddleStep = size / span;
-        for (int position = 0; position < span / 4 * LANE_COUNT; position += SPECIES.length()) {
-            int element = position / LANE_COUNT;
+        int mask = span / 4 * LANE_COUNT - 1;
+        for (int position = 0; position < length / 4 * LANE_COUNT; position += SPECIES.length()) {
             applyRadix4Butterfly(
-                    data, (start + element) * STRIDE + position % LANE_COUNT, quarter, element * twiddleStep);
+                    data,
+                    first * STRIDE + getRealIndex(4 * (position & ~mask) + (position & mask)),
+                    span / 4 * STRIDE,
+                    (position & mask) / LANE_COUNT * twiddleStep);
+        }
+    }
+
+    private static void applyRadix2(double[] data, int first, int length) {
+        for (int position = 0; position < length / 2 * STRIDE; position += SPECIES.length()) {
+            applyRadix2Butterfly(data, first * STRIDE + position + (position & -STRIDE));
         }
     }
 
@@ -114,6 +151,36 @@ final class BatchedFft {
         imag = imag0.sub(imag2).add(real1.sub(real3));
         real.mul(cosines[3 * twiddle]).sub(imag.mul(sines[3 * twiddle])).intoArray(data, index3);
         real.mul(sines[3 * twiddle]).add(imag.mul(cosines[3 * twiddle])).intoArray(data, index3 + LANE_COUNT);
+    }
+
+    /** The transpose of {@link #applyRadix4Butterfly}. */
+    private void applyReversedButterfly(double[] data, int index0, int quarter, int twiddle) {
+        int index1 = index0 + quarter;
+        int index2 = index1 + quarter;
+        int index3 = index2 + quarter;
+        DoubleVector real = DoubleVector.fromArray(SPECIES, data, index1);
+        DoubleVector imag = DoubleVector.fromArray(SPECIES, data, index1 + LANE_COUNT);
+        DoubleVector real1 = real.mul(cosines[2 * twiddle]).sub(imag.mul(sines[2 * twiddle]));
+        DoubleVector imag1 = real.mul(sines[2 * twiddle]).add(imag.mul(cosines[2 * twiddle]));
+        real = DoubleVector.fromArray(SPECIES, data, index2);
+        imag = DoubleVector.fromArray(SPECIES, data, index2 + LANE_COUNT);
+        DoubleVector real2 = real.mul(cosines[twiddle]).sub(imag.mul(sines[twiddle]));
+        DoubleVector imag2 = real.mul(sines[twiddle]).add(imag.mul(cosines[twiddle]));
+        real = DoubleVector.fromArray(SPECIES, data, index3);
+        imag = DoubleVector.fromArray(SPECIES, data, index3 + LANE_COUNT);
+        DoubleVector real3 = real.mul(cosines[3 * twiddle]).sub(imag.mul(sines[3 * twiddle]));
+        DoubleVector imag3 = real.mul(sines[3 * twiddle]).add(imag.mul(cosines[3 * twiddle]));
+        real = DoubleVector.fromArray(SPECIES, data, index0);
+        imag = DoubleVector.fromArray(SPECIES, data, index0 + LANE_COUNT);
+
+        real.add(real1).add(real2.add(real3)).intoArray(data, index0);
+        imag.add(imag1).add(imag2.add(imag3)).intoArray(data, index0 + LANE_COUNT);
+        real.sub(real1).add(imag2.sub(imag3)).intoArray(data, index1);
+        imag.sub(imag1).sub(real2.sub(real3)).intoArray(data, index1 + LANE_COUNT);
+        real.add(real1).sub(real2.add(real3)).intoArray(data, index2);
+        imag.add(imag1).sub(imag2.add(imag3)).intoArray(data, index2 + LANE_COUNT);
+        real.sub(real1).sub(imag2.sub(imag3)).intoArray(data, index3);
+        imag.sub(imag1).add(real2.sub(real3)).intoArray(data, index3 + LANE_COUNT);
     }
 
     private static void applyRadix2Butterfly(double[] data, int index) {

@@ -2,7 +2,6 @@ package io.arimadb.model.summary;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
-import static io.arimadb.model.summary.BatchedFft.STRIDE;
 
 import io.arimadb.model.kernel.DifferencedChunk;
 import io.arimadb.model.series.ChunkValues;
@@ -13,6 +12,11 @@ import jdk.incubator.vector.DoubleVector;
 final class CenteredChunk {
     /** The center only prevents cancellation, so the mean of a sample is close enough. */
     private static final int CENTER_SAMPLE_SIZE = 1024;
+
+    /** Both fit in the level 1 cache. */
+    private static final int TILE_LENGTH = 256;
+
+    private static final int ROW_BATCH_LENGTH = TILE_LENGTH * LANE_COUNT;
 
     private final DifferencedChunk differenced;
     private final int endRow;
@@ -57,28 +61,47 @@ final class CenteredChunk {
     /** Returns the rows from {@code start} up to {@code end}. */
     double[] readRows(int start, int end) {
         double[] values = differenced.readRows(start, end - start);
-        Arrays.setAll(values, i -> start + i < firstRow ? 0 : values[i] - center);
+        for (int i = 0; i < values.length; i++) {
+            values[i] -= center;
+        }
+        Arrays.fill(values, 0, Math.clamp((long) firstRow - start, 0, values.length), 0);
         return values;
     }
 
-    /**
-     * Writes as many steps of the lanes as fit in {@code buffer} to {@code target}, {@link BatchedFft#STRIDE} apart from
-     * {@code targetIndex}. Steps past the end of the lanes read as zero.
-     */
-    void readLanes(int firstStep, double[] buffer, double[] target, int targetIndex) {
-        int stepCount = Math.clamp((long) laneLength - firstStep, 0, buffer.length / LANE_COUNT);
-        readUncenteredLanes(firstStep, stepCount, buffer);
-        Arrays.fill(buffer, stepCount * LANE_COUNT, buffer.length, center);
-        for (int i = 0; i < buffer.length; i += SPECIES.length()) {
-            copyCentered(buffer, i, target, targetIndex + i / LANE_COUNT * STRIDE + i % LANE_COUNT);
+    /** Returns {@code length} values in row order: {@code historyCount} rows of history, the chunk's rows, and zeros. */
+    double[] readAllRows(int historyCount, int length) {
+        double[] rows = new double[length];
+        copyRows(Math.max(-historyCount, firstRow), 0, rows, historyCount);
+        double[] tile = new double[Math.min(TILE_LENGTH, laneLength) * LANE_COUNT];
+        for (int step = 0; step < laneLength; step += TILE_LENGTH) {
+            int stepCount = Math.min(TILE_LENGTH, laneLength - step);
+            readLanes(step, stepCount, tile);
+            for (int lane = 0; lane < LANE_COUNT; lane++) {
+                copyLane(tile, lane, stepCount, rows, historyCount + lane * laneLength + step);
+            }
         }
+        copyRows(laneLength * LANE_COUNT, endRow, rows, historyCount);
+        return rows;
     }
 
     /** Writes {@code stepCount} steps of the interleaved lanes to the start of {@code target}. */
     void readLanes(int firstStep, int stepCount, double[] target) {
         readUncenteredLanes(firstStep, stepCount, target);
         for (int i = 0; i < stepCount * LANE_COUNT; i += SPECIES.length()) {
-            copyCentered(target, i, target, i);
+            subtractCenter(target, i);
+        }
+    }
+
+    private void copyRows(int start, int end, double[] target, int offset) {
+        for (int row = start; row < end; row += ROW_BATCH_LENGTH) {
+            double[] values = readRows(row, Math.min(end, row + ROW_BATCH_LENGTH));
+            System.arraycopy(values, 0, target, offset + row, values.length);
+        }
+    }
+
+    private static void copyLane(double[] tile, int lane, int stepCount, double[] target, int targetIndex) {
+        for (int step = 0; step < stepCount; step++) {
+            target[targetIndex + step] = tile[step * LANE_COUNT + lane];
         }
     }
 
@@ -91,7 +114,7 @@ final class CenteredChunk {
         }
     }
 
-    private void copyCentered(double[] source, int sourceIndex, double[] target, int targetIndex) {
-        DoubleVector.fromArray(SPECIES, source, sourceIndex).sub(center).intoArray(target, targetIndex);
+    private void subtractCenter(double[] values, int index) {
+        DoubleVector.fromArray(SPECIES, values, index).sub(center).intoArray(values, index);
     }
 }

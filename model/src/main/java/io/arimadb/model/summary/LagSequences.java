@@ -1,5 +1,6 @@
 package io.arimadb.model.summary;
 
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
@@ -39,6 +40,15 @@ public final class LagSequences {
             sum += values[i];
         }
         return sum;
+    }
+
+    /** As {@link #sum}, faster and with a smaller error, for a multiple of {@code LANE_COUNT} values. */
+    static double sumInLanes(double[] values, int start, int end) {
+        double[] laneSums = new double[LANE_COUNT];
+        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            sumLanes(values, start + lane, end, laneSums, lane);
+        }
+        return sum(laneSums, 0, LANE_COUNT);
     }
 
     /** Returns {@code sum left[k - shift] right[k]} for sequences of equal length. */
@@ -115,6 +125,14 @@ public final class LagSequences {
             }
         }
         return result;
+    }
+
+    private static void sumLanes(double[] values, int start, int end, double[] laneSums, int lane) {
+        DoubleVector sum = DoubleVector.zero(SPECIES);
+        for (int i = start; i < end; i += LANE_COUNT) {
+            sum = sum.add(DoubleVector.fromArray(SPECIES, values, i));
+        }
+        sum.intoArray(laneSums, lane);
     }
 
     /** The JIT compiler does not vectorize this loop by itself, since the arrays may overlap. Here their ranges must not. */

@@ -1,38 +1,56 @@
 package io.arimadb.model.summary;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
-import static io.arimadb.model.summary.BatchedFft.SPECIES;
-import static io.arimadb.model.summary.BatchedFft.STRIDE;
 
 import com.google.common.math.IntMath;
-import com.google.common.primitives.Doubles;
 import java.util.Arrays;
-import jdk.incubator.vector.DoubleVector;
-import org.hipparchus.util.MathArrays;
 
 /**
  * Computes {@code sum w[t] w[t - k]} over the rows {@code t} of a chunk, for each lag {@code 0 <= k < lagCount}. One more
  * element holds {@code sum w[t]}.
+ *
+ * <p>Rader's method: each block of rows is correlated with itself and its predecessor in the frequency domain, with one
+ * transform per block.
  */
 final class LaggedProducts {
-    /** Up to this many rows, the direct sum is faster than the smallest batch of FFTs. */
+    /** Up to this many rows, the direct sum is as fast as the transforms. */
     private static final int MAX_DIRECT_ROW_COUNT = 512;
 
     private static final int MIN_BLOCK_LENGTH = 128;
-    private static final int MAX_LANE_LAG_COUNT = 1 << 14;
 
-    private LaggedProducts() {}
+    /** A lane needs a block of history and ends in a partial one, so shorter lanes are copied to row order. */
+    private static final int MIN_BLOCKS_PER_LANE = 8;
+
+    /** Spectra are summed in batches of this many blocks, which keeps the rounding error that of a short sum. */
+    private static final int BATCH_BLOCK_COUNT = 32;
+
+    private final CenteredChunk chunk;
+    private final int blockLength;
+    private final BlockTransform transform;
+    private double[] current;
+    private final double[] spectrum;
+    private double valueSum;
+
+    private LaggedProducts(CenteredChunk chunk, int blockLength) {
+        this.chunk = chunk;
+        this.blockLength = blockLength;
+        transform = BlockTransform.forLength(blockLength);
+        current = transform.createSpectrum();
+        spectrum = transform.createSpectrum();
+    }
 
     static double[] compute(CenteredChunk chunk, int lagCount) {
         if (chunk.getEndRow() <= MAX_DIRECT_ROW_COUNT) {
             return computeDirectly(chunk, 0, lagCount);
         }
-        if (lagCount > MAX_LANE_LAG_COUNT || lagCount > Math.max(MIN_BLOCK_LENGTH, chunk.getLaneLength())) {
-            return LongLaggedProducts.compute(chunk, lagCount);
+        int blockLength = IntMath.ceilingPowerOfTwo(Math.max(lagCount, MIN_BLOCK_LENGTH));
+        LaggedProducts products = new LaggedProducts(chunk, blockLength);
+        if (chunk.getLaneLength() / blockLength < MIN_BLOCKS_PER_LANE) {
+            return products.correlateRows(lagCount);
         }
-        return MathArrays.ebeAdd(
-                computeLanesByFft(chunk, lagCount),
-                computeDirectly(chunk, chunk.getLaneLength() * LANE_COUNT, lagCount));
+        double[] sums = products.correlateLanes(lagCount);
+        LagSequences.addShifted(computeDirectly(chunk, chunk.getLaneLength() * LANE_COUNT, lagCount), 0, 1, sums);
+        return sums;
     }
 
     /** The definition, for the rows from {@code firstRow} on. */
@@ -46,76 +64,59 @@ final class LaggedProducts {
         return sums;
     }
 
-    /**
-     * Rader's method: correlates each zero-padded block with itself and its predecessor in the frequency domain, with
-     * one transform per block. The two halves of a lane are the real and the imaginary part: the real part of a complex
-     * correlation is the sum of the parts' correlations.
-     */
-    private static double[] computeLanesByFft(CenteredChunk chunk, int lagCount) {
-        int blockLength = IntMath.ceilingPowerOfTwo(Math.max(lagCount, MIN_BLOCK_LENGTH));
-        int halfLength = Math.ceilDiv(chunk.getLaneLength(), 2 * blockLength) * blockLength;
-        BatchedFft fft = BatchedFft.forSize(2 * blockLength);
-        double[] spectrum = new double[2 * blockLength * STRIDE];
-        double[] current = new double[spectrum.length];
-        double[] previous = new double[spectrum.length];
-        double[] buffer = new double[blockLength * LANE_COUNT];
-        double valueSum = 0;
-        for (int step = -blockLength; step < halfLength; step += blockLength) {
-            chunk.readLanes(step, buffer, current, 0);
-            chunk.readLanes(step + halfLength, buffer, current, LANE_COUNT);
-            Arrays.fill(current, blockLength * STRIDE, current.length, 0);
-            fft.transform(current);
-            if (step >= 0) {
-                accumulateSpectrum(current, previous, spectrum);
-                valueSum += LagSequences.sum(current, 0, STRIDE);
-            }
-            double[] reusable = previous;
-            previous = current;
-            current = reusable;
+    private double[] correlateRows(int lagCount) {
+        int blockCount = Math.ceilDiv(chunk.getEndRow(), blockLength);
+        double[] rows = chunk.readAllRows(blockLength, (blockCount + 1) * blockLength);
+        double[] previous = transform.createSpectrum();
+        transform.transformBlock(rows, 0, 1, previous);
+        for (int index = blockLength; index < rows.length; index += blockLength) {
+            transform.transformBlock(rows, index, 1, current);
+            previous = addCurrent(previous, spectrum);
+            valueSum += LagSequences.sumInLanes(rows, index, index + blockLength);
         }
-        return Doubles.concat(invertSpectrum(fft, spectrum, current, lagCount), new double[] {valueSum});
+        return invertSpectrum(lagCount);
     }
 
-    /** Adds {@code conj(current) (current + (-1)^frequency previous)}. Odd frequencies fill the second half. */
-    private static void accumulateSpectrum(double[] current, double[] previous, double[] spectrum) {
-        for (int start = 0; start < spectrum.length; start += STRIDE) {
-            for (int i = start; i < start + LANE_COUNT; i += SPECIES.length()) {
-                accumulateVector(current, previous, spectrum, i, 2 * start < spectrum.length ? 1 : -1);
-            }
+    /** Leaves out the rows after the lanes. */
+    private double[] correlateLanes(int lagCount) {
+        double[] tile = new double[blockLength * LANE_COUNT];
+        double[] batch = transform.createSpectrum();
+        double[][] previous = new double[LANE_COUNT][];
+        chunk.readLanes(-blockLength, blockLength, tile);
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            previous[lane] = transform.createSpectrum();
+            transform.transformBlock(tile, lane, LANE_COUNT, previous[lane]);
         }
-    }
-
-    private static void accumulateVector(
-            double[] current, double[] previous, double[] spectrum, int index, double sign) {
-        DoubleVector real = DoubleVector.fromArray(SPECIES, current, index);
-        DoubleVector imag = DoubleVector.fromArray(SPECIES, current, index + LANE_COUNT);
-        DoubleVector pairReal =
-                DoubleVector.fromArray(SPECIES, previous, index).mul(sign).add(real);
-        DoubleVector pairImag = DoubleVector.fromArray(SPECIES, previous, index + LANE_COUNT)
-                .mul(sign)
-                .add(imag);
-        DoubleVector.fromArray(SPECIES, spectrum, index)
-                .add(real.mul(pairReal).add(imag.mul(pairImag)))
-                .intoArray(spectrum, index);
-        DoubleVector.fromArray(SPECIES, spectrum, index + LANE_COUNT)
-                .add(real.mul(pairImag).sub(imag.mul(pairReal)))
-                .intoArray(spectrum, index + LANE_COUNT);
-    }
-
-    /** Sums the lanes of the conjugated {@code spectrum} into lane 0 of {@code buffer} and transforms that back. */
-    private static double[] invertSpectrum(BatchedFft fft, double[] spectrum, double[] buffer, int lagCount) {
-        int size = spectrum.length / STRIDE;
-        Arrays.fill(buffer, 0);
-        for (int frequency = 0; frequency < size; frequency++) {
-            int source = fft.getOutputIndex(frequency) * STRIDE;
+        for (int step = 0; step < chunk.getLaneLength(); step += blockLength) {
+            int stepCount = Math.min(blockLength, chunk.getLaneLength() - step);
+            chunk.readLanes(step, stepCount, tile);
+            Arrays.fill(tile, stepCount * LANE_COUNT, tile.length, 0);
+            valueSum += LagSequences.sumInLanes(tile, 0, tile.length);
             for (int lane = 0; lane < LANE_COUNT; lane++) {
-                buffer[frequency * STRIDE] += spectrum[source + lane];
-                buffer[frequency * STRIDE + LANE_COUNT] += spectrum[source + LANE_COUNT + lane];
+                transform.transformBlock(tile, lane, LANE_COUNT, current);
+                previous[lane] = addCurrent(previous[lane], batch);
+            }
+            if (step / blockLength % (BATCH_BLOCK_COUNT / LANE_COUNT) == 0) {
+                LagSequences.addShifted(batch, 0, 1, spectrum);
+                Arrays.fill(batch, 0);
             }
         }
-        fft.transform(buffer);
-        double[] products = new double[lagCount];
-        Arrays.setAll(products, lag -> buffer[fft.getOutputIndex(lag) * STRIDE] / size);
-        return products;
+        LagSequences.addShifted(batch, 0, 1, spectrum);
+        return invertSpectrum(lagCount);
+    }
+
+    /** Returns the spectrum of the current block, and reuses {@code previous} for that of the next. */
+    private double[] addCurrent(double[] previous, double[] sums) {
+        double[] added = current;
+        BlockTransform.addCorrelation(added, previous, sums);
+        current = previous;
+        return added;
+    }
+
+    private double[] invertSpectrum(int lagCount) {
+        double[] sums = new double[lagCount + 1];
+        transform.invertCorrelation(spectrum, sums, lagCount);
+        sums[lagCount] = valueSum;
+        return sums;
     }
 }

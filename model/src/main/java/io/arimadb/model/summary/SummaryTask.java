@@ -1,5 +1,6 @@
 package io.arimadb.model.summary;
 
+import java.util.Collections;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.series.ChunkTask;
@@ -12,7 +13,6 @@ import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +26,6 @@ public record SummaryTask(
         double center,
         @Nullable FixedPoint format) implements ChunkTask {
     private static final int WARM_UP_REPEAT_COUNT = 200;
-
-    /** A longer summary of a chunk is almost as large as the chunk. */
-    private static final int MAX_CACHED_LAG_COUNT = 1 << 14;
 
     private record CacheKey(Differencing differencing, int lagCount, ImmutableDoubleArray history)
             implements StatisticKey {
@@ -61,10 +58,11 @@ public record SummaryTask(
     /** Summarizes {@code chunk}, of some 40,000 rows, until the JIT compiler has vectorized the loops. */
     public static void warmUpLoops(ChunkValues chunk) {
         for (int i = 0; i < WARM_UP_REPEAT_COUNT; i++) {
-            int lagCount = SeriesSummary.LEVELS.getFirst();
-            ChunkSummary.compute(chunk, new double[i % 3 == 0 ? 0 : lagCount], new Differencing(List.of(1)), lagCount);
-            EnergyKernel.compute(
-                    new CenteredChunk(chunk, new double[i % 3 == 0 ? 0 : 1], new Differencing(List.of(1)), 0));
+            // In so short a chunk, many lags take the rows, and few the lanes.
+            int lagCount = i % 4 == 0 ? 1 << 12 : 1 << 8;
+            Differencing differencing = new Differencing(Collections.nCopies(i % 5 == 0 ? 0 : 1, 1));
+            ChunkSummary.compute(chunk, new double[i % 3 == 0 ? 0 : lagCount], differencing, lagCount);
+            EnergyKernel.compute(new CenteredChunk(chunk, new double[i % 3 == 0 ? 0 : 1], differencing, 0));
         }
     }
 
@@ -81,22 +79,20 @@ public record SummaryTask(
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         // The history has a value for each lag but one.
-        return TaskSize.ofDoubles(historyLength() + 2L, 0, 20L * historyLength());
+        return TaskSize.ofDoubles(historyLength() + 2L, 0, 10L * historyLength() + rowCount);
     }
 
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
-        Supplier<ChunkSummary> computation = () -> ChunkSummary.compute(chunk, input.history(), differencing, lagCount);
-        ChunkSummary summary = lagCount > MAX_CACHED_LAG_COUNT
-                ? computation.get()
-                : chunk.memoize(
-                        new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),
-                        ChunkSummary.class,
-                        computation);
-        double[] sums = summary.shiftTo(center);
-        return format == null
-                ? new TaskResult(sums, List.of(new double[0]))
-                : new TaskResult(
-                        format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
+        if (format != null) {
+            // A worker keeps these sums for several chunks together, since those of one are almost as large as the chunk.
+            double[] sums = LaggedProducts.compute(new CenteredChunk(chunk, input.history(), differencing, center), lagCount);
+            return new TaskResult(format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
+        }
+        ChunkSummary summary = chunk.memoize(
+                new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),
+                ChunkSummary.class,
+                () -> ChunkSummary.compute(chunk, input.history(), differencing, lagCount));
+        return new TaskResult(summary.shiftTo(center), List.of(new double[0]));
     }
 }

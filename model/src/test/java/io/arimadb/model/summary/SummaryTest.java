@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.FilterEnergies;
@@ -30,6 +32,26 @@ class SummaryTest {
                 new Differencing(List.of(1, 100)));
         assertThat(LaggedProducts.compute(chunk, lagCount))
                 .containsExactly(LaggedProducts.computeDirectly(chunk, 0, lagCount), within(1e-13 * rowCount));
+    }
+
+    /** The chunk has enough rows for several batches of lanes at the first level, and several blocks at the last. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 10, 1 << 14, 1 << 18})
+    void productsOfEachLevelAreWithinRoundingOfTheEnergy(int lagCount) {
+        int rowCount = 300_003;
+        CenteredChunk chunk = new CenteredChunk(
+                ChunkValues.copyOf(simulateArma22(rowCount, 1)), simulateArma22(lagCount - 1, 2), Differencing.NONE, -3);
+
+        double[] products = LaggedProducts.compute(chunk, lagCount);
+
+        double[] rows = chunk.readRows(-lagCount, rowCount);
+        for (int lag = 0; lag < lagCount; lag += lagCount / 11) {
+            DD expected = DD.ZERO;
+            for (int row = lagCount; row < rows.length; row++) {
+                expected = expected.add(DD.ofProduct(rows[row], rows[row - lag]));
+            }
+            assertThat(products[lag]).isCloseTo(expected.doubleValue(), within(1e-15 * products[0]));
+        }
     }
 
     @Property(seed = "1", tries = 30)

@@ -1,0 +1,171 @@
+package io.arimadb.model.summary;
+
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+import static io.arimadb.model.summary.BatchedFft.SPECIES;
+import static io.arimadb.model.summary.BatchedFft.STRIDE;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import jdk.incubator.vector.DoubleVector;
+
+/**
+ * Evaluates a block of {@code n} real values, as a polynomial, at the roots of {@code z^n = i}. With their conjugates these are
+ * the roots of {@code z^(2n) = -1}, so a complex transform of size {@code n} gives correlations of {@code n} lags that do not wrap.
+ *
+ * <p>Lane {@code l} takes the roots {@code c exp(-2 pi i f / m)}, with {@code m = n / 8} and {@code c = exp(2 pi i (l + 1/4) / n)}. They
+ * share {@code z^m = c^m}, so the block is folded to {@code m} elements, twisted by the powers of {@code c}, and given to a {@link
+ * BatchedFft}. A spectrum has that class's layout.
+ */
+final class BlockTransform {
+    /** A longer table of twists would take as much of the cache as the block, so they are products of two factors. */
+    private static final int MAX_FINE_COUNT = 128;
+
+    /** For each eighth {@code p} of a block, {@code c^(p m)} in each lane. */
+    private static final double[] FOLDS = computePowers(LANE_COUNT, LANE_COUNT, 1);
+
+    /** The conjugate transpose of {@link #FOLDS}. */
+    private static final double[] UNFOLDS = transposeFolds();
+
+    private static final Map<Integer, BlockTransform> INSTANCES = new ConcurrentHashMap<>();
+
+    private final int elementCount;
+    private final int fineCount;
+    private final BatchedFft fft;
+    private final double[] fineTwists;
+    private final double[] coarseTwists;
+
+    private BlockTransform(int blockLength) {
+        elementCount = blockLength / LANE_COUNT;
+        fineCount = Math.min(elementCount, MAX_FINE_COUNT);
+        fft = BatchedFft.forSize(elementCount);
+        fineTwists = computePowers(blockLength, fineCount, 1);
+        coarseTwists = computePowers(blockLength, elementCount / fineCount, fineCount);
+    }
+
+    /** {@code blockLength} is a power of two, and at least 16. */
+    static BlockTransform forLength(int blockLength) {
+        return INSTANCES.computeIfAbsent(blockLength, BlockTransform::new);
+    }
+
+    double[] createSpectrum() {
+        return new double[elementCount * STRIDE];
+    }
+
+    /** Transforms the values of {@code source} that are {@code stride} apart from {@code firstIndex}. */
+    void transformBlock(double[] source, int firstIndex, int stride, double[] spectrum) {
+        for (int first = 0; first < elementCount; first += fineCount) {
+            for (int position = first * LANE_COUNT; position < (first + fineCount) * LANE_COUNT; position += SPECIES.length()) {
+                foldVector(source, firstIndex + position / LANE_COUNT * stride, elementCount * stride, spectrum, BatchedFft.getRealIndex(position));
+            }
+            twistElements(spectrum, first);
+        }
+        fft.transform(spectrum);
+    }
+
+    /** Adds {@code conj(current) (current - i previous)}, the spectrum of a block's products with itself and its predecessor. */
+    static void addCorrelation(double[] current, double[] previous, double[] sums) {
+        for (int position = 0; position < sums.length / 2; position += SPECIES.length()) {
+            addCorrelationVector(current, previous, sums, BatchedFft.getRealIndex(position));
+        }
+    }
+
+    /** Writes the first {@code lagCount} products of the spectrum {@code sums}, which it overwrites, to {@code products}. */
+    void invertCorrelation(double[] sums, double[] products, int lagCount) {
+        fft.transformReversed(sums);
+        double[] eighths = new double[LANE_COUNT];
+        for (int element = 0; element < elementCount; element++) {
+            if (element % fineCount == 0) {
+                twistElements(sums, element);
+            }
+            for (int eighth = 0; eighth < LANE_COUNT; eighth += SPECIES.length()) {
+                unfoldVector(sums, element * STRIDE, eighths, eighth);
+            }
+            for (int lag = element, eighth = 0; lag < lagCount; lag += elementCount, eighth++) {
+                products[lag] = eighths[eighth];
+            }
+        }
+    }
+
+    // Vectors stay inside one method: one that is passed to a method that the JIT does not inline is heap-allocated.
+    private static void foldVector(double[] source, int sourceIndex, int distance, double[] spectrum, int index) {
+        int lane = index & (LANE_COUNT - 1);
+        DoubleVector real = DoubleVector.broadcast(SPECIES, source[sourceIndex]);
+        DoubleVector imag = DoubleVector.zero(SPECIES);
+        for (int eighth = 1; eighth < LANE_COUNT; eighth++) {
+            DoubleVector value = DoubleVector.broadcast(SPECIES, source[sourceIndex + eighth * distance]);
+            real = value.fma(DoubleVector.fromArray(SPECIES, FOLDS, eighth * STRIDE + lane), real);
+            imag = value.fma(DoubleVector.fromArray(SPECIES, FOLDS, eighth * STRIDE + LANE_COUNT + lane), imag);
+        }
+        real.intoArray(spectrum, index);
+        imag.intoArray(spectrum, index + LANE_COUNT);
+    }
+
+    /** Multiplies the elements from {@code first}, which share a coarse factor, by the powers of {@code c}. */
+    private void twistElements(double[] spectrum, int first) {
+        for (int position = 0; position < fineCount * LANE_COUNT; position += SPECIES.length()) {
+            int index = BatchedFft.getRealIndex(position);
+            multiplyVector(spectrum, first * STRIDE + index, fineTwists, index);
+        }
+        for (int position = 0; first > 0 && position < fineCount * LANE_COUNT; position += SPECIES.length()) {
+            int factorIndex = first / fineCount * STRIDE + (position & (LANE_COUNT - 1));
+            multiplyVector(spectrum, first * STRIDE + BatchedFft.getRealIndex(position), coarseTwists, factorIndex);
+        }
+    }
+
+    private static void multiplyVector(double[] spectrum, int index, double[] factors, int factorIndex) {
+        DoubleVector real = DoubleVector.fromArray(SPECIES, spectrum, index);
+        DoubleVector imag = DoubleVector.fromArray(SPECIES, spectrum, index + LANE_COUNT);
+        DoubleVector cosine = DoubleVector.fromArray(SPECIES, factors, factorIndex);
+        DoubleVector sine = DoubleVector.fromArray(SPECIES, factors, factorIndex + LANE_COUNT);
+        real.mul(cosine).sub(imag.mul(sine)).intoArray(spectrum, index);
+        real.fma(sine, imag.mul(cosine)).intoArray(spectrum, index + LANE_COUNT);
+    }
+
+    private static void addCorrelationVector(double[] current, double[] previous, double[] sums, int index) {
+        DoubleVector real = DoubleVector.fromArray(SPECIES, current, index);
+        DoubleVector imag = DoubleVector.fromArray(SPECIES, current, index + LANE_COUNT);
+        DoubleVector previousReal = DoubleVector.fromArray(SPECIES, previous, index);
+        DoubleVector previousImag = DoubleVector.fromArray(SPECIES, previous, index + LANE_COUNT);
+        DoubleVector.fromArray(SPECIES, sums, index)
+                .add(real.fma(real.add(previousImag), imag.mul(imag.sub(previousReal))))
+                .intoArray(sums, index);
+        DoubleVector.fromArray(SPECIES, sums, index + LANE_COUNT)
+                .sub(real.fma(previousReal, imag.mul(previousImag)))
+                .intoArray(sums, index + LANE_COUNT);
+    }
+
+    private void unfoldVector(double[] sums, int index, double[] eighths, int eighth) {
+        DoubleVector sum = DoubleVector.zero(SPECIES);
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            sum = sum.add(DoubleVector.fromArray(SPECIES, UNFOLDS, lane * STRIDE + eighth)
+                    .mul(sums[index + lane])
+                    .add(DoubleVector.fromArray(SPECIES, UNFOLDS, lane * STRIDE + LANE_COUNT + eighth)
+                            .mul(sums[index + LANE_COUNT + lane])));
+        }
+        sum.mul(1.0 / (elementCount * LANE_COUNT)).intoArray(eighths, eighth);
+    }
+
+    private static double[] transposeFolds() {
+        double[] transposed = new double[FOLDS.length];
+        for (int eighth = 0; eighth < LANE_COUNT; eighth++) {
+            for (int lane = 0; lane < LANE_COUNT; lane++) {
+                transposed[lane * STRIDE + eighth] = FOLDS[eighth * STRIDE + lane];
+                transposed[lane * STRIDE + LANE_COUNT + eighth] = -FOLDS[eighth * STRIDE + LANE_COUNT + lane];
+            }
+        }
+        return transposed;
+    }
+
+    /** Returns the elements {@code c^(j step)} for {@code j} below {@code count}. */
+    private static double[] computePowers(int blockLength, int count, int step) {
+        double[] powers = new double[count * STRIDE];
+        for (int j = 0; j < count; j++) {
+            for (int lane = 0; lane < LANE_COUNT; lane++) {
+                double turns = (lane + 0.25) * j * step / blockLength;
+                powers[j * STRIDE + lane] = BatchedFft.computeCosine(turns);
+                powers[j * STRIDE + LANE_COUNT + lane] = BatchedFft.computeCosine(turns - 0.25);
+            }
+        }
+        return powers;
+    }
+}
