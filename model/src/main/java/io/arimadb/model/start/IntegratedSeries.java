@@ -143,7 +143,7 @@ final class IntegratedSeries {
 
     /** Filtering the padded differences by {@code 1 / (1 - r B)} gives each sum of {@code w}, times a power of {@code 1 - r}. */
     private FilterEnergies computeEnergies() {
-        FilterEnergies centered = EnergyTask.getEnergies(series, furtherDifferencing, differences);
+        FilterEnergies centered = EnergyTask.getEnergies(series, furtherDifferencing);
         double center = differences.getCenter();
         long count = differences.getRowCount();
         FilterEnergies result = FilterEnergies.createEmpty();

@@ -23,7 +23,7 @@ record ModalStatistics(
         return new ModalStatistics(
                 summary,
                 summary.getProducts(),
-                Suppliers.memoize(() -> EnergyTask.getEnergies(series, differencing, summary)),
+                Suppliers.memoize(() -> EnergyTask.getEnergies(series, differencing)),
                 0);
     }
 }

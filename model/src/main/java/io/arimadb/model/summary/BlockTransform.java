@@ -54,8 +54,8 @@ final class BlockTransform {
     /** Transforms the values of {@code source} that are {@code stride} apart from {@code firstIndex}. */
     void transformBlock(double[] source, int firstIndex, int stride, double[] spectrum) {
         for (int first = 0; first < elementCount; first += fineCount) {
-            for (int position = first * LANE_COUNT; position < (first + fineCount) * LANE_COUNT; position += SPECIES.length()) {
-                foldVector(source, firstIndex + position / LANE_COUNT * stride, elementCount * stride, spectrum, BatchedFft.getRealIndex(position));
+            for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+                foldElements(source, firstIndex + first * stride, stride, spectrum, first * STRIDE, lane);
             }
             twistElements(spectrum, first);
         }
@@ -87,17 +87,34 @@ final class BlockTransform {
     }
 
     // Vectors stay inside one method: one that is passed to a method that the JIT does not inline is heap-allocated.
-    private static void foldVector(double[] source, int sourceIndex, int distance, double[] spectrum, int index) {
-        int lane = index & (LANE_COUNT - 1);
-        DoubleVector real = DoubleVector.broadcast(SPECIES, source[sourceIndex]);
-        DoubleVector imag = DoubleVector.zero(SPECIES);
-        for (int eighth = 1; eighth < LANE_COUNT; eighth++) {
-            DoubleVector value = DoubleVector.broadcast(SPECIES, source[sourceIndex + eighth * distance]);
-            real = value.fma(DoubleVector.fromArray(SPECIES, FOLDS, eighth * STRIDE + lane), real);
-            imag = value.fma(DoubleVector.fromArray(SPECIES, FOLDS, eighth * STRIDE + LANE_COUNT + lane), imag);
+    private void foldElements(double[] source, int sourceIndex, int stride, double[] spectrum, int firstIndex, int lane) {
+        DoubleVector c1 = DoubleVector.fromArray(SPECIES, FOLDS, 1 * STRIDE + lane);
+        DoubleVector s1 = DoubleVector.fromArray(SPECIES, FOLDS, 1 * STRIDE + LANE_COUNT + lane);
+        DoubleVector c2 = DoubleVector.fromArray(SPECIES, FOLDS, 2 * STRIDE + lane);
+        DoubleVector s2 = DoubleVector.fromArray(SPECIES, FOLDS, 2 * STRIDE + LANE_COUNT + lane);
+        DoubleVector c3 = DoubleVector.fromArray(SPECIES, FOLDS, 3 * STRIDE + lane);
+        DoubleVector s3 = DoubleVector.fromArray(SPECIES, FOLDS, 3 * STRIDE + LANE_COUNT + lane);
+        DoubleVector c4 = DoubleVector.fromArray(SPECIES, FOLDS, 4 * STRIDE + lane);
+        DoubleVector s4 = DoubleVector.fromArray(SPECIES, FOLDS, 4 * STRIDE + LANE_COUNT + lane);
+        int distance = elementCount * stride;
+        for (int element = 0; element < fineCount; element++) {
+            int i = sourceIndex + element * stride;
+            DoubleVector value = DoubleVector.broadcast(SPECIES, source[i + distance]);
+            DoubleVector mirrored = DoubleVector.broadcast(SPECIES, source[i + 7 * distance]);
+            DoubleVector real = value.fma(c1, mirrored.fma(s1, DoubleVector.broadcast(SPECIES, source[i])));
+            DoubleVector imag = value.fma(s1, mirrored.mul(c1));
+            value = DoubleVector.broadcast(SPECIES, source[i + 2 * distance]);
+            mirrored = DoubleVector.broadcast(SPECIES, source[i + 6 * distance]);
+            real = value.fma(c2, mirrored.fma(s2, real));
+            imag = value.fma(s2, mirrored.fma(c2, imag));
+            value = DoubleVector.broadcast(SPECIES, source[i + 3 * distance]);
+            mirrored = DoubleVector.broadcast(SPECIES, source[i + 5 * distance]);
+            real = value.fma(c3, mirrored.fma(s3, real));
+            imag = value.fma(s3, mirrored.fma(c3, imag));
+            value = DoubleVector.broadcast(SPECIES, source[i + 4 * distance]);
+            value.fma(c4, real).intoArray(spectrum, firstIndex + lane + element * STRIDE);
+            value.fma(s4, imag).intoArray(spectrum, firstIndex + lane + element * STRIDE + LANE_COUNT);
         }
-        real.intoArray(spectrum, index);
-        imag.intoArray(spectrum, index + LANE_COUNT);
     }
 
     /** Multiplies the elements from {@code first}, which share a coarse factor, by the powers of {@code c}. */

@@ -17,8 +17,18 @@ import jdk.incubator.vector.DoubleVector;
 final class EnergyKernel {
     private static final int TILE_LENGTH = 2048;
 
-    /** Nine chains of multiply-adds hide their latency, and fit in the registers of AVX2. */
-    private static final int FILTERS_PER_LOOP = 3;
+    /**
+     * The nodes below this one decay within the first level's lags, which give their sums. Here they stay zero.
+     */
+    static final int FIRST_NODE = 18;
+
+    /** Enough chains of multiply-adds to hide their latency, and few enough for the 16 registers of AVX2. */
+    private static final int TAILS_PER_LOOP = 4;
+
+    private static final int HEADS_PER_LOOP = 6;
+
+    /** A head ends where its filter has decayed by {@code exp} of this. */
+    private static final double NEGLIGIBLE_DECAY = 44;
 
     private static final int DIRECT_COUNT = 52;
     private static final int FILTER_COUNT = 66;
@@ -76,50 +86,82 @@ final class EnergyKernel {
     }
 
     private void runFilters(int length) {
-        for (int filter = 0; filter < FILTER_COUNT; filter += FILTERS_PER_LOOP) {
-            for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-                runFilterGroup(filter, lane, length);
+        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            for (int filter = FIRST_NODE; filter < FILTER_COUNT; filter += TAILS_PER_LOOP) {
+                computeTails(filter, lane, length);
+            }
+            for (int filter = FIRST_NODE; filter < FILTER_COUNT; filter += HEADS_PER_LOOP) {
+                double decayLength = NEGLIGIBLE_DECAY / (1 - ROOTS[filter + HEADS_PER_LOOP - 1]);
+                computeHeads(filter, lane, (int) Math.min(length, decayLength));
             }
         }
     }
 
     // One method without helpers: a vector that is passed to a method that the JIT does not inline is heap-allocated.
-    private void runFilterGroup(int filter, int lane, int length) {
+    private void computeTails(int filter, int lane, int length) {
         DoubleVector root0 = DoubleVector.broadcast(SPECIES, ROOTS[filter]);
         DoubleVector root1 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 1]);
         DoubleVector root2 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 2]);
+        DoubleVector root3 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 3]);
         DoubleVector tail0 = DoubleVector.zero(SPECIES);
         DoubleVector tail1 = tail0;
         DoubleVector tail2 = tail0;
-        DoubleVector head0 = tail0;
-        DoubleVector head1 = tail0;
-        DoubleVector head2 = tail0;
+        DoubleVector tail3 = tail0;
         DoubleVector energy0 = tail0;
         DoubleVector energy1 = tail0;
         DoubleVector energy2 = tail0;
-        for (int step = 0; step < length; step++) {
-            DoubleVector forward = DoubleVector.fromArray(SPECIES, tile, step * LANE_COUNT + lane);
-            DoubleVector backward = DoubleVector.fromArray(SPECIES, tile, (length - 1 - step) * LANE_COUNT + lane);
-            tail0 = tail0.fma(root0, forward);
-            tail1 = tail1.fma(root1, forward);
-            tail2 = tail2.fma(root2, forward);
-            head0 = head0.fma(root0, backward);
-            head1 = head1.fma(root1, backward);
-            head2 = head2.fma(root2, backward);
+        DoubleVector energy3 = tail0;
+        for (int index = lane; index < length * LANE_COUNT; index += LANE_COUNT) {
+            DoubleVector value = DoubleVector.fromArray(SPECIES, tile, index);
+            tail0 = tail0.fma(root0, value);
+            tail1 = tail1.fma(root1, value);
+            tail2 = tail2.fma(root2, value);
+            tail3 = tail3.fma(root3, value);
             energy0 = tail0.fma(tail0, energy0);
             energy1 = tail1.fma(tail1, energy1);
             energy2 = tail2.fma(tail2, energy2);
+            energy3 = tail3.fma(tail3, energy3);
         }
         int index = filter * LANE_COUNT + lane;
         tail0.intoArray(tails, index);
         tail1.intoArray(tails, index + LANE_COUNT);
         tail2.intoArray(tails, index + 2 * LANE_COUNT);
-        head0.intoArray(heads, index);
-        head1.intoArray(heads, index + LANE_COUNT);
-        head2.intoArray(heads, index + 2 * LANE_COUNT);
+        tail3.intoArray(tails, index + 3 * LANE_COUNT);
         energy0.intoArray(energies, index);
         energy1.intoArray(energies, index + LANE_COUNT);
         energy2.intoArray(energies, index + 2 * LANE_COUNT);
+        energy3.intoArray(energies, index + 3 * LANE_COUNT);
+    }
+
+    private void computeHeads(int filter, int lane, int length) {
+        DoubleVector root0 = DoubleVector.broadcast(SPECIES, ROOTS[filter]);
+        DoubleVector root1 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 1]);
+        DoubleVector root2 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 2]);
+        DoubleVector root3 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 3]);
+        DoubleVector root4 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 4]);
+        DoubleVector root5 = DoubleVector.broadcast(SPECIES, ROOTS[filter + 5]);
+        DoubleVector head0 = DoubleVector.zero(SPECIES);
+        DoubleVector head1 = head0;
+        DoubleVector head2 = head0;
+        DoubleVector head3 = head0;
+        DoubleVector head4 = head0;
+        DoubleVector head5 = head0;
+        for (int index = (length - 1) * LANE_COUNT + lane; index >= 0; index -= LANE_COUNT) {
+            DoubleVector value = DoubleVector.fromArray(SPECIES, tile, index);
+            head0 = head0.fma(root0, value);
+            head1 = head1.fma(root1, value);
+            head2 = head2.fma(root2, value);
+            head3 = head3.fma(root3, value);
+            head4 = head4.fma(root4, value);
+            head5 = head5.fma(root5, value);
+        }
+        int index = filter * LANE_COUNT + lane;
+        head0.intoArray(heads, index);
+        head1.intoArray(heads, index + LANE_COUNT);
+        head2.intoArray(heads, index + 2 * LANE_COUNT);
+        head3.intoArray(heads, index + 3 * LANE_COUNT);
+        head4.intoArray(heads, index + 4 * LANE_COUNT);
+        head5.intoArray(heads, index + 5 * LANE_COUNT);
     }
 
     /** The half energy follows from the output's energy, whose terms do not cancel. */

@@ -29,22 +29,36 @@ public record EnergyTask(Differencing differencing, double center) implements Ch
         }
     }
 
-    /** Returns the energies of the centered series that {@code summary} describes, which all fits share. */
-    public static FilterEnergies getEnergies(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
+    /** Returns the energies of the differenced series minus its summary's center, which all fits share. */
+    public static FilterEnergies getEnergies(ChunkedSeries series, Differencing differencing) {
+        // This level is read whichever the caller has, so that the bits do not depend on who asks first.
+        SeriesSummary summary = SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.getFirst());
         return series.memoize(
-                new SeriesKey(differencing),
-                FilterEnergies.class,
-                () -> computeEnergies(series, differencing, summary.getCenter()));
+                new SeriesKey(differencing), FilterEnergies.class, () -> computeEnergies(series, differencing, summary));
     }
 
-    /** Returns the energies of the differenced series minus {@code center}. */
-    static FilterEnergies computeEnergies(ChunkedSeries series, Differencing differencing, double center) {
-        EnergyTask task = new EnergyTask(differencing, center);
+    private static FilterEnergies computeEnergies(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
+        EnergyTask task = new EnergyTask(differencing, summary.getCenter());
         // The first chunk's energies count the rows that the differencing consumes.
         double[] offset =
                 FilterEnergies.createEmpty().encodeRange(FilterEnergies.computePowers(-differencing.getLag()));
-        return FilterEnergies.fromArray(FilterEnergies.concatenateRanges(
+        FilterEnergies energies = FilterEnergies.fromArray(FilterEnergies.concatenateRanges(
                 offset, series.runTask(task, List.of()).sums()));
+        for (int node = 0; node < EnergyKernel.FIRST_NODE; node++) {
+            double root = 1 - FilterEnergies.getDistance(node);
+            energies.halfEnergies()[node] = sumPowers(summary.getProducts(), root) - summary.getProducts()[0] / 2;
+            energies.heads()[node] = sumPowers(summary.getCenteredHead(), root);
+            energies.tails()[node] = sumPowers(summary.getReversedTail(), root);
+        }
+        return energies;
+    }
+
+    private static double sumPowers(double[] sequence, double root) {
+        double sum = 0;
+        for (int i = sequence.length - 1; i >= 0; i--) {
+            sum = Math.fma(sum, root, sequence[i]);
+        }
+        return sum;
     }
 
     @Override

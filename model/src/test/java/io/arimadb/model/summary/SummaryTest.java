@@ -63,14 +63,17 @@ class SummaryTest {
         double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
         Differencing differencing = new Differencing(Collections.nCopies(d, 1));
 
-        FilterEnergies energies = EnergyTask.computeEnergies(LocalSeries.of(values, chunkCount), differencing, 0.5);
+        LocalSeries series = LocalSeries.of(values, chunkCount);
 
+        FilterEnergies energies = EnergyTask.getEnergies(series, differencing);
+
+        double center = SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.getFirst()).getCenter();
         DD root = DD.ONE.subtract(FilterEnergies.getDistance(node));
         DD power = DD.ONE;
         DD head = DD.ZERO;
         DD tail = DD.ZERO;
         DD halfEnergy = DD.ZERO;
-        for (double value : rescaleValues(differencing.apply(values), 1, -0.5)) {
+        for (double value : rescaleValues(differencing.apply(values), 1, -center)) {
             halfEnergy = halfEnergy.add(tail.multiply(root).add(value / 2).multiply(value));
             tail = tail.multiply(root).add(value);
             head = head.add(power.multiply(value));
