@@ -19,7 +19,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
 /**
  * Has the workers compute and store the sums of a few chunks each, and selects disjoint ones. A chunk whose history no peer
@@ -31,10 +30,11 @@ final class PartialSumJob implements ChunkJob {
 
     private static final int MAX_CHUNK_COUNT = 12;
 
+    private final PassRunner runner;
+    private final PassTask task;
     private final ChunkSequence sequence;
     private final List<HashCode> chunkKeys;
     private final BitSet doneIndexes;
-    private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
     private final Map<ByteString, List<Integer>> indexesById = new ConcurrentHashMap<>();
     private final List<PartialSum> sums = new ArrayList<>();
 
@@ -42,15 +42,12 @@ final class PartialSumJob implements ChunkJob {
     record PartialSum(ByteString id, int workerId, List<Integer> indexes) {}
 
     /** @param chunkKeys for each chunk, a hash of everything that its sums depend on */
-    PartialSumJob(
-            ChunkSequence sequence,
-            List<HashCode> chunkKeys,
-            BitSet skippedIndexes,
-            Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
-        this.sequence = sequence;
+    PartialSumJob(PassRunner runner, PassTask task, List<HashCode> chunkKeys, BitSet skippedIndexes) {
+        this.runner = runner;
+        this.task = task;
+        this.sequence = runner.sequence();
         this.chunkKeys = chunkKeys;
         this.doneIndexes = (BitSet) skippedIndexes.clone();
-        this.requestFactory = requestFactory;
     }
 
     @Override
@@ -60,7 +57,21 @@ final class PartialSumJob implements ChunkJob {
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
-        return Futures.transform(requestFactory.apply(indexes), this::addPartialSums, directExecutor());
+        return Futures.transform(runner.createPeerRequest(task, indexes), this::addPartialSums, directExecutor());
+    }
+
+    /** Histories that no peer holds pass through the coordinator's memory, so those chunks run a window at a time. */
+    @Override
+    public List<Integer> selectRunnable(List<Integer> indexes) {
+        if (runner.arePeerHistoriesHeld(indexes, task.task().historyLength())) {
+            return indexes;
+        }
+        int endIndex = 0;
+        for (int count = 0; count < task.windowLength() && endIndex < chunkKeys.size(); count++) {
+            endIndex = doneIndexes.nextClearBit(endIndex) + 1;
+        }
+        int windowEndIndex = endIndex;
+        return indexes.stream().filter(index -> index < windowEndIndex).toList();
     }
 
     /** An id stands for the same sums in every pass, so a response to another pass does no harm. */

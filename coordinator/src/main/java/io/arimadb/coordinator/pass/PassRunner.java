@@ -2,6 +2,7 @@ package io.arimadb.coordinator.pass;
 
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.common.util.concurrent.Futures;
@@ -94,6 +95,13 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     /** Returns a request for a summary task, whose long histories the worker reads from its peers. */
     ListenableFuture<ProcessChunksRequest.Builder> createPeerRequest(PassTask task, List<Integer> indexes) {
         return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> true);
+    }
+
+    /** Returns whether peers can supply all histories of a request for the ascending {@code indexes}. */
+    boolean arePeerHistoriesHeld(List<Integer> indexes, int historyLength) {
+        return IntStream.range(0, indexes.size())
+                .filter(i -> i == 0 || indexes.get(i - 1) != indexes.get(i) - 1)
+                .allMatch(i -> findPeerReads(sequence.getFirstRowIndex(indexes.get(i)), historyLength).isPresent());
     }
 
     public double[] readValues(long firstRowIndex, int count) {
@@ -200,18 +208,24 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
 
     /** Sends the history itself if part of it has no live holder. */
     private ListenableFuture<ChunkItem> addPeerReads(ChunkItem item, int historyLength) {
-        long endRowIndex = item.getPass().getFirstRowIndex();
+        return findPeerReads(item.getPass().getFirstRowIndex(), historyLength)
+                .map(reads -> Futures.immediateFuture(item.toBuilder()
+                        .setPass(item.getPass().toBuilder().addAllHistoryReads(reads))
+                        .build()))
+                .orElseGet(() -> addHistory(item, historyLength));
+    }
+
+    private Optional<List<PeerRead>> findPeerReads(long endRowIndex, int historyLength) {
         int count = (int) Math.min(endRowIndex, historyLength);
-        PassInput.Builder pass = item.getPass().toBuilder();
+        List<PeerRead> peerReads = new ArrayList<>();
         for (Read read : listReads(endRowIndex - count, count)) {
             Optional<Integer> holderId = dispatcher.findHolder(read.chunk());
             if (holderId.isEmpty()) {
-                return addHistory(item, historyLength);
+                return Optional.empty();
             }
-            pass.addHistoryReads(
-                    PeerRead.newBuilder().setWorkerId(holderId.get()).setItem(read.item()));
+            peerReads.add(PeerRead.newBuilder().setWorkerId(holderId.get()).setItem(read.item()).build());
         }
-        return Futures.immediateFuture(item.toBuilder().setPass(pass).build());
+        return Optional.of(peerReads);
     }
 
     /** Reads a rounded-up length, so that passes with different history lengths share the cached values. */

@@ -72,11 +72,7 @@ public final class ReducedPass {
         if (roundIndex == ROUND_COUNT || groups.countUncoveredChunks() == 0) {
             return startDirectPass();
         }
-        PartialSumJob job = new PartialSumJob(
-                runner.sequence(),
-                groups.getChunkKeys(),
-                groups.getCoveredIndexes(),
-                indexes -> runner.createPeerRequest(task, indexes));
+        PartialSumJob job = new PartialSumJob(runner, task, groups.getChunkKeys(), groups.getCoveredIndexes());
         ListenableFuture<List<ReduceSumsResponse>> reductions = Futures.transformAsync(
                 runner.dispatcher().startJob(runner.context(), job),
                 jobRetryCount -> {

@@ -172,7 +172,7 @@ final class SimulatedSearch {
 
     /** It takes the sums of unchanged chunks from the leader's earlier searches. */
     private void startReducedPass(SimulatedLeader leader, PassRunner runner) {
-        PassTask task = new PassTask(SimulatedPartialSums.TASK, List.of());
+        PassTask task = new PassTask(SimulatedPartialSums.TASK, List.of(), 1 << cluster.random.nextInt(8));
         runStep(leader, ReducedPass.startPass(runner, task, leader.summaries), result -> {
             TaskResult expected = IntStream.range(0, expectedValues.length)
                     .mapToObj(i ->
