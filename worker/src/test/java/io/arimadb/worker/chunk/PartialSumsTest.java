@@ -1,0 +1,163 @@
+package io.arimadb.worker.chunk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.ProcessChunksResponse;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
+import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SummaryTask;
+import io.arimadb.rpc.chunk.SumReduction;
+import io.arimadb.rpc.chunk.TaskMessages;
+import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.PassInput;
+import io.arimadb.rpc.proto.ReduceSumsRequest;
+import io.arimadb.rpc.proto.ReduceSumsResponse;
+import java.util.stream.IntStream;
+
+/** Each worker holds two consecutive chunks of one series, whose partial sum has the worker's id as its own. */
+class PartialSumsTest {
+    private static final int WORKER_COUNT = 6;
+    private static final int CHUNK_ROW_COUNT = 5000;
+    private static final SummaryTask TASK = new SummaryTask(Differencing.NONE, 1000, 0.5, new FixedPoint(20));
+
+    private final double[] values =
+            new SplittableRandom(1).doubles(2L * WORKER_COUNT * CHUNK_ROW_COUNT).toArray();
+    private final Closer closer = Closer.create();
+    private final RpcChannels channels = new RpcChannels(null);
+    private final WorkerDirectory workers = new WorkerDirectory(channels);
+    private final ChunkClient client = new ChunkClient(workers);
+    private final List<ChunkStore> stores = new ArrayList<>();
+    private final List<RpcServer> servers = new ArrayList<>();
+
+    @BeforeEach
+    void startWorkers() {
+        FairExecutor executor = new FairExecutor("compute", 2);
+        closer.register(executor::close);
+        closer.register(channels::close);
+        Map<Integer, NodeAddress> addresses = new HashMap<>();
+        for (int workerId = 0; workerId < WORKER_COUNT; workerId++) {
+            ChunkStore store = new ChunkStore(8 << 20);
+            closer.register(store::close);
+            for (int index = 2 * workerId; index < 2 * workerId + 2; index++) {
+                double[] rows = Arrays.copyOfRange(values, index * CHUNK_ROW_COUNT, (index + 1) * CHUNK_ROW_COUNT);
+                long[] keys = LongStream.range(0, CHUNK_ROW_COUNT).toArray();
+                store.addChunk(createView(index).getId(), new Readings(keys, rows, CHUNK_ROW_COUNT));
+            }
+            ChunkService service = new ChunkService(store, _ -> null, _ -> {}, workers, executor, new MemoryBudget(1 << 28));
+            RpcServer server = RpcServer.start("localhost", 0, null, List.of(service));
+            closer.register(server::close);
+            addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
+            stores.add(store);
+            servers.add(server);
+        }
+        workers.update(addresses);
+    }
+
+    @AfterEach
+    void stopWorkers() throws IOException {
+        closer.close();
+    }
+
+    @Test
+    void reductionHasTheBitsOfALocalPass() {
+        IntStream.range(0, WORKER_COUNT).forEach(this::storeSum);
+
+        assertReductionCovers(WORKER_COUNT);
+    }
+
+    @Test
+    void reductionLeavesOutAStoppedWorkerAndASumThatIsNotStored() {
+        IntStream.of(0, 1, 2, 3, 5).forEach(this::storeSum);
+        servers.get(5).close();
+
+        assertReductionCovers(4);
+    }
+
+    @Test
+    void storedSumNeedsNeitherItsChunksNorItsHistory() {
+        assertThat(storeSum(1).getIsCached()).isFalse();
+        stores.get(1).dropChunks(List.of(createView(2).getId()));
+        servers.getFirst().close();
+
+        ProcessChunksResponse response = storeSum(1);
+
+        assertThat(response.getIsCached()).isTrue();
+        assertThat(response.getStoredSumIdsList()).containsExactly(createSumId(1));
+    }
+
+    @Test
+    void sumWithAMissingChunkOrHistoryIsNotStored() {
+        stores.get(1).dropChunks(List.of(createView(3).getId()));
+
+        ProcessChunksResponse withoutChunk = storeSum(1);
+        ProcessChunksResponse withoutHistory = storeSum(2);
+
+        assertThat(withoutChunk.getStoredSumIdsList()).isEmpty();
+        assertThat(withoutChunk.getMissingIndexesList()).containsExactly(3);
+        assertThat(withoutHistory.getStoredSumIdsList()).isEmpty();
+        assertThat(withoutHistory.getFailedSumIdsList()).containsExactly(createSumId(2));
+    }
+
+    /** Asks all workers, and expects the sums of the first {@code workerCount}. */
+    private void assertReductionCovers(int workerCount) {
+        ReduceSumsRequest.Builder request = ReduceSumsRequest.newBuilder().setValueCount(TASK.lagCount());
+        IntStream.range(0, WORKER_COUNT).forEach(id -> request.addHoldersBuilder().setWorkerId(id).addSumIds(createSumId(id)));
+
+        ReduceSumsResponse response = Futures.getUnchecked(SumReduction.startReduction(client, request.build()));
+
+        LocalSeries series = LocalSeries.of(Arrays.copyOf(values, 2 * workerCount * CHUNK_ROW_COUNT), 2 * workerCount);
+        assertThat(response.getSumIdsList())
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, workerCount).mapToObj(PartialSumsTest::createSumId).toList());
+        assertThat(ChunkMessages.decodeDoubles(response.getSums())).isEqualTo(series.runTask(TASK, List.of()).sums());
+    }
+
+    private ProcessChunksResponse storeSum(int workerId) {
+        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder()
+                .addTasks(TaskMessages.toMessage(TASK))
+                .setMaxChunkRowCount(CHUNK_ROW_COUNT);
+        request.addPartialSumsBuilder().setId(createSumId(workerId)).setItemCount(2);
+        for (int index = 2 * workerId; index < 2 * workerId + 2; index++) {
+            PassInput.Builder pass = request.addItemsBuilder().setIndex(index).setView(createView(index)).getPassBuilder()
+                    .setFirstRowIndex((long) index * CHUNK_ROW_COUNT);
+            if (workerId > 0 && index == 2 * workerId) {
+                pass.addHistoryReadsBuilder().setWorkerId(workerId - 1).getItemBuilder().setView(createView(index - 1))
+                        .getReadBuilder().setFirstIndex(CHUNK_ROW_COUNT - TASK.historyLength()).setCount(TASK.historyLength());
+            }
+        }
+        return client.call(workerId, stub -> stub.processChunks(request.build()));
+    }
+
+    private static ByteString createSumId(int workerId) {
+        return ByteString.copyFromUtf8(Integer.toString(workerId));
+    }
+
+    private static ChunkView createView(int index) {
+        return ChunkStore.toWholeView(ChunkId.newBuilder().setVersion(index).build());
+    }
+}
