@@ -56,12 +56,13 @@ sizes, for one differencing; they were not timed on 100 machines.
 | **62-bit integers, scaled by the first level's energy** | Chosen. The error is 4e-17. A double-seasonal order now builds the first level too, at 7.5 ns a row |
 | Subtract a changed tile's old products | Rejected. The old tile may be gone, and its 2^18 products are half its own size |
 | **Cache the sums of segments of 128 tiles** | Chosen. It serves the floating-point first level and the energies too. It adds 43 vectors to the 100 of a first build |
-| Reduce among the workers | Not built. It would remove most of the remaining 300 MB, but the relay's tree needs its own hedging |
+| Reduce among the workers | Not built at first, because the relay's tree needs its own hedging. That was a mistake: see [summary-reduction.md](summary-reduction.md) |
 | Derive one more difference from a summary | Not built. It loses the ratio of the two energies in precision, and a first level costs 0.2 s |
 
 A correction in the middle recomputes one segment. Workers cache each tile's products up to 2^14 lags, so that is cheap there;
 at 2^18 lags it takes 50 tiles' transforms on each of three or four workers. A tile of 596,000 rows takes 4.5, 11 and 28 ms of CPU at the
-three levels, which is 0.2, 0.6 and 1.4 s a worker. The link cost more than that, so the transforms were left alone.
+three levels, which is 0.2, 0.6 and 1.4 s a worker. The link cost more than that, so the transforms were left alone until
+the [reduction](summary-reduction.md), which also replaced the segments for the two long levels.
 
 At psql, with three worker processes and 3e7 rows of feeders on a shared machine, in seconds:
 

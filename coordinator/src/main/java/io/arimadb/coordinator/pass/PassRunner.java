@@ -2,7 +2,6 @@ package io.arimadb.coordinator.pass;
 
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.common.util.concurrent.Futures;
@@ -42,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Computes on the chunks of one series. Thread-safe. */
 public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, ChunkSequence sequence, long epoch) {
@@ -101,7 +101,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     boolean arePeerHistoriesHeld(List<Integer> indexes, int historyLength) {
         return IntStream.range(0, indexes.size())
                 .filter(i -> i == 0 || indexes.get(i - 1) != indexes.get(i) - 1)
-                .allMatch(i -> findPeerReads(sequence.getFirstRowIndex(indexes.get(i)), historyLength).isPresent());
+                .allMatch(i -> findPeerReads(sequence.getFirstRowIndex(indexes.get(i)), historyLength)
+                        .isPresent());
     }
 
     public double[] readValues(long firstRowIndex, int count) {
@@ -223,7 +224,10 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             if (holderId.isEmpty()) {
                 return Optional.empty();
             }
-            peerReads.add(PeerRead.newBuilder().setWorkerId(holderId.get()).setItem(read.item()).build());
+            peerReads.add(PeerRead.newBuilder()
+                    .setWorkerId(holderId.get())
+                    .setItem(read.item())
+                    .build());
         }
         return Optional.of(peerReads);
     }

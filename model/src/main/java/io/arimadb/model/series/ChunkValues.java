@@ -101,7 +101,8 @@ public final class ChunkValues {
             }
         }
         long tailOffset = getByteSize(firstIndex + interleavedCount);
-        MemorySegment.copy(segment, JAVA_DOUBLE_UNALIGNED, tailOffset, values, interleavedCount, count - interleavedCount);
+        MemorySegment.copy(
+                segment, JAVA_DOUBLE_UNALIGNED, tailOffset, values, interleavedCount, count - interleavedCount);
         return values;
     }
 

@@ -87,7 +87,8 @@ final class BlockTransform {
     }
 
     // Vectors stay inside one method: one that is passed to a method that the JIT does not inline is heap-allocated.
-    private void foldElements(double[] source, int sourceIndex, int stride, double[] spectrum, int firstIndex, int lane) {
+    private void foldElements(
+            double[] source, int sourceIndex, int stride, double[] spectrum, int firstIndex, int lane) {
         DoubleVector c1 = DoubleVector.fromArray(SPECIES, FOLDS, 1 * STRIDE + lane);
         DoubleVector s1 = DoubleVector.fromArray(SPECIES, FOLDS, 1 * STRIDE + LANE_COUNT + lane);
         DoubleVector c2 = DoubleVector.fromArray(SPECIES, FOLDS, 2 * STRIDE + lane);

@@ -34,10 +34,13 @@ public record EnergyTask(Differencing differencing, double center) implements Ch
         // This level is read whichever the caller has, so that the bits do not depend on who asks first.
         SeriesSummary summary = SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.getFirst());
         return series.memoize(
-                new SeriesKey(differencing), FilterEnergies.class, () -> computeEnergies(series, differencing, summary));
+                new SeriesKey(differencing),
+                FilterEnergies.class,
+                () -> computeEnergies(series, differencing, summary));
     }
 
-    private static FilterEnergies computeEnergies(ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
+    private static FilterEnergies computeEnergies(
+            ChunkedSeries series, Differencing differencing, SeriesSummary summary) {
         EnergyTask task = new EnergyTask(differencing, summary.getCenter());
         // The first chunk's energies count the rows that the differencing consumes.
         double[] offset =

@@ -1,6 +1,5 @@
 package io.arimadb.model.summary;
 
-import java.util.Collections;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.series.ChunkTask;
@@ -12,6 +11,7 @@ import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,9 +85,12 @@ public record SummaryTask(
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         if (format != null) {
-            // A worker keeps these sums for several chunks together, since those of one are almost as large as the chunk.
-            double[] sums = LaggedProducts.compute(new CenteredChunk(chunk, input.history(), differencing, center), lagCount);
-            return new TaskResult(format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
+            // A worker keeps these sums for several chunks together, since those of one are almost as large as the
+            // chunk.
+            double[] sums =
+                    LaggedProducts.compute(new CenteredChunk(chunk, input.history(), differencing, center), lagCount);
+            return new TaskResult(
+                    format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
         }
         ChunkSummary summary = chunk.memoize(
                 new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.FilterEnergies;
@@ -19,6 +17,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SummaryTest {
     @Property(seed = "1", tries = 100)
@@ -40,7 +40,10 @@ class SummaryTest {
     void productsOfEachLevelAreWithinRoundingOfTheEnergy(int lagCount) {
         int rowCount = 300_003;
         CenteredChunk chunk = new CenteredChunk(
-                ChunkValues.copyOf(simulateArma22(rowCount, 1)), simulateArma22(lagCount - 1, 2), Differencing.NONE, -3);
+                ChunkValues.copyOf(simulateArma22(rowCount, 1)),
+                simulateArma22(lagCount - 1, 2),
+                Differencing.NONE,
+                -3);
 
         double[] products = LaggedProducts.compute(chunk, lagCount);
 
@@ -67,7 +70,8 @@ class SummaryTest {
 
         FilterEnergies energies = EnergyTask.getEnergies(series, differencing);
 
-        double center = SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.getFirst()).getCenter();
+        double center = SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.getFirst())
+                .getCenter();
         DD root = DD.ONE.subtract(FilterEnergies.getDistance(node));
         DD power = DD.ONE;
         DD head = DD.ZERO;

@@ -3,18 +3,30 @@ package io.arimadb.worker.chunk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.SumReduction;
+import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.ReduceSumsRequest;
+import io.arimadb.rpc.proto.ReduceSumsResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,23 +34,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import com.google.common.util.concurrent.Futures;
-import com.google.protobuf.ByteString;
-import io.arimadb.model.series.FixedPoint;
-import io.arimadb.model.series.LocalSeries;
-import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.SummaryTask;
-import io.arimadb.rpc.chunk.SumReduction;
-import io.arimadb.rpc.chunk.TaskMessages;
-import io.arimadb.rpc.proto.ChunkView;
-import io.arimadb.rpc.proto.PassInput;
-import io.arimadb.rpc.proto.ReduceSumsRequest;
-import io.arimadb.rpc.proto.ReduceSumsResponse;
-import java.util.stream.IntStream;
 
 /** Each worker holds two consecutive chunks of one series, whose partial sum has the worker's id as its own. */
 class PartialSumsTest {
@@ -69,7 +69,8 @@ class PartialSumsTest {
                 long[] keys = LongStream.range(0, CHUNK_ROW_COUNT).toArray();
                 store.addChunk(createView(index).getId(), new Readings(keys, rows, CHUNK_ROW_COUNT));
             }
-            ChunkService service = new ChunkService(store, _ -> null, _ -> {}, workers, executor, new MemoryBudget(1 << 28));
+            ChunkService service =
+                    new ChunkService(store, _ -> null, _ -> {}, workers, executor, new MemoryBudget(1 << 28));
             RpcServer server = RpcServer.start("localhost", 0, null, List.of(service));
             closer.register(server::close);
             addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
@@ -127,14 +128,18 @@ class PartialSumsTest {
     /** Asks all workers, and expects the sums of the first {@code workerCount}. */
     private void assertReductionCovers(int workerCount) {
         ReduceSumsRequest.Builder request = ReduceSumsRequest.newBuilder().setValueCount(TASK.lagCount());
-        IntStream.range(0, WORKER_COUNT).forEach(id -> request.addHoldersBuilder().setWorkerId(id).addSumIds(createSumId(id)));
+        IntStream.range(0, WORKER_COUNT)
+                .forEach(id -> request.addHoldersBuilder().setWorkerId(id).addSumIds(createSumId(id)));
 
         ReduceSumsResponse response = Futures.getUnchecked(SumReduction.startReduction(client, request.build()));
 
         LocalSeries series = LocalSeries.of(Arrays.copyOf(values, 2 * workerCount * CHUNK_ROW_COUNT), 2 * workerCount);
         assertThat(response.getSumIdsList())
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, workerCount).mapToObj(PartialSumsTest::createSumId).toList());
-        assertThat(ChunkMessages.decodeDoubles(response.getSums())).isEqualTo(series.runTask(TASK, List.of()).sums());
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, workerCount)
+                        .mapToObj(PartialSumsTest::createSumId)
+                        .toList());
+        assertThat(ChunkMessages.decodeDoubles(response.getSums()))
+                .isEqualTo(series.runTask(TASK, List.of()).sums());
     }
 
     private ProcessChunksResponse storeSum(int workerId) {
@@ -143,11 +148,19 @@ class PartialSumsTest {
                 .setMaxChunkRowCount(CHUNK_ROW_COUNT);
         request.addPartialSumsBuilder().setId(createSumId(workerId)).setItemCount(2);
         for (int index = 2 * workerId; index < 2 * workerId + 2; index++) {
-            PassInput.Builder pass = request.addItemsBuilder().setIndex(index).setView(createView(index)).getPassBuilder()
+            PassInput.Builder pass = request.addItemsBuilder()
+                    .setIndex(index)
+                    .setView(createView(index))
+                    .getPassBuilder()
                     .setFirstRowIndex((long) index * CHUNK_ROW_COUNT);
             if (workerId > 0 && index == 2 * workerId) {
-                pass.addHistoryReadsBuilder().setWorkerId(workerId - 1).getItemBuilder().setView(createView(index - 1))
-                        .getReadBuilder().setFirstIndex(CHUNK_ROW_COUNT - TASK.historyLength()).setCount(TASK.historyLength());
+                pass.addHistoryReadsBuilder()
+                        .setWorkerId(workerId - 1)
+                        .getItemBuilder()
+                        .setView(createView(index - 1))
+                        .getReadBuilder()
+                        .setFirstIndex(CHUNK_ROW_COUNT - TASK.historyLength())
+                        .setCount(TASK.historyLength());
             }
         }
         return client.call(workerId, stub -> stub.processChunks(request.build()));
