@@ -1,5 +1,7 @@
 package io.arimadb.testing.catalog;
 
+import io.arimadb.model.series.ChunkBoundaries;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -47,7 +49,7 @@ class RecoveryTest {
 
     @Test
     void recoveryFromAStoppedFollowerKeepsItsRowsAndFitsOnlyThem() throws Exception {
-        cluster = ProcessCluster.start(3, 1);
+        cluster = ProcessCluster.start(3, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
         createTable();
         for (int block = 0; block < 6; block++) {
             insertRows(0, block * 500, block * 500 + 499, 0);
@@ -83,7 +85,7 @@ class RecoveryTest {
 
     @Test
     void restoredSingleCoordinatorWaitsUntilTheLossIsAccepted() throws Exception {
-        cluster = ProcessCluster.start(1, 1);
+        cluster = ProcessCluster.start(1, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
         ProcessNode coordinator = cluster.getCoordinators().getFirst();
         ProcessNode worker = cluster.getWorkers().getFirst();
         createTable();
