@@ -1,7 +1,5 @@
 package io.arimadb.testing.catalog;
 
-import io.arimadb.model.series.ChunkBoundaries;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -12,6 +10,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.server.Health;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.testing.ProcessCluster;
