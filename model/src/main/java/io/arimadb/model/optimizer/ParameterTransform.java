@@ -1,13 +1,16 @@
 package io.arimadb.model.optimizer;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
 
 /**
  * Maps the optimizer's coordinates to a coefficient vector.
@@ -190,6 +193,27 @@ public final class ParameterTransform {
         return gain;
     }
 
+    /**
+     * Returns the memory of the second slowest AR or MA root, relative to that of the slowest MA root, or 1 if that is more.
+     * It is also 1 with a mean, whose derivative is slower than any root, and with seasonal terms, whose roots are many.
+     */
+    double computeMemoryRatio(double[] point, long rowCount) {
+        if (hasMean()
+                || maPolynomials.stream().allMatch(polynomial -> polynomial.degree() == 0)
+                || polynomials.stream().anyMatch(polynomial -> polynomial.degree() > 0 && polynomial.period() > 1)) {
+            return 1;
+        }
+        double[] coefficients = toCoefficients(point);
+        double[] maMemories = streamMemories(maPolynomials, 1, coefficients, rowCount)
+                .sorted()
+                .toArray();
+        double secondMemory = DoubleStream.concat(
+                        Arrays.stream(maMemories, 0, maMemories.length - 1),
+                        streamMemories(arPolynomials, -1, coefficients, rowCount))
+                .reduce(1, Math::max);
+        return Math.min(1, secondMemory / maMemories[maMemories.length - 1]);
+    }
+
     /** Returns the root mean square of the differenced series minus the mean of the model at {@code point}. */
     double computeCenteredMagnitude(double[] point) {
         return StrictMath.hypot(standardDeviation, hasMean() ? point[meanIndex] * standardDeviation : sampleMean);
@@ -211,6 +235,16 @@ public final class ParameterTransform {
             partials[i] = coordinate < 0 ? magnitude.negate() : magnitude;
         }
         return partials;
+    }
+
+    /** A root's memory is its time constant in rows, up to {@code rowCount}. */
+    private static DoubleStream streamMemories(
+            List<Polynomial> polynomials, int sign, double[] coefficients, long rowCount) {
+        return polynomials.stream()
+                .flatMap(polynomial ->
+                        LagPolynomials.findInverseRoots(MathArrays.scale(sign, polynomial.copyFrom(coefficients)))
+                                .stream())
+                .mapToDouble(root -> 1 / Math.max(1 - root.norm(), 1.0 / rowCount));
     }
 
     private static double toBound(double margin) {

@@ -28,6 +28,12 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
     /** The radius falls below this only after steps whose effect on the SSE was noise, or in a very narrow valley. */
     private static final double MIN_RADIUS = 1e-6;
 
+    /** Covers the coefficients of the other MA roots' polynomial, by which a change of the slowest root is multiplied. */
+    private static final double SLOW_WEIGHT_MARGIN = 8;
+
+    /** The part of the relative error of a sum that is independent of the other sums. */
+    private static final double INDEPENDENT_ERROR = 32 * ROUNDING_ERROR;
+
     /** The effects of a relative error of 1 in every sum. */
     private record Sensitivity(double[] step, double[] coefficients, double[] endGradient, double curvature) {}
 
@@ -62,17 +68,23 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
     /**
      * A weaker test than {@link #test}, for a minimum that is also confirmed. Errors that the MA filters amplify are slow
      * signals, like the derivatives, so they move a coefficient by about their relative size times its standard error.
+     * If one root is far slower than all others, they move mainly that root, whose own standard error is tiny. Only
+     * a small part of the error is independent between the sums (journal/slow-roots.md).
      */
     public boolean isCorrelatedErrorNegligible(Step step) {
         LocalModel model = step.model();
-        double signalError = estimateSumError(model)
-                + ROUNDING_ERROR * computeCancellation(model) * transform.computeMaPeakGain(model.getPoint());
-        double[] coefficients = transform.toCoefficients(model.getPoint());
+        double[] point = model.getPoint();
+        double slowError = boundaryMismatch.getAsDouble()
+                + ROUNDING_ERROR * computeCancellation(model) * transform.computeMaPeakGain(point);
+        double slowWeight = Math.min(1, SLOW_WEIGHT_MARGIN * Math.sqrt(transform.computeMemoryRatio(point, rowCount)));
+        double signalError = estimateFilterError(model) + slowWeight * slowError;
+        double[] sensitivities = computeSensitivity(step).coefficients;
+        double[] coefficients = transform.toCoefficients(point);
         return IntStream.range(0, coefficients.length).allMatch(i -> {
             double variance = Math.abs(model.predictCoefficientChange(solveForCoefficient(step, i), i)
                             .hi())
                     / rowCount;
-            return signalError * Math.sqrt(variance)
+            return signalError * Math.sqrt(variance) + INDEPENDENT_ERROR * sensitivities[i]
                     <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i));
         });
     }
@@ -82,11 +94,14 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         return 1 + transform.computeCenteredMagnitude(model.getPoint()) / residualMagnitude;
     }
 
-    /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */
     private double estimateSumError(LocalModel model) {
-        double filterError =
-                ROUNDING_ERROR * computeCancellation(model) * transform.computeMaNoiseGain(model.getPoint());
-        return SUMMATION_ERROR + filterError + boundaryMismatch.getAsDouble();
+        return estimateFilterError(model) + boundaryMismatch.getAsDouble();
+    }
+
+    /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */
+    private double estimateFilterError(LocalModel model) {
+        return SUMMATION_ERROR
+                + ROUNDING_ERROR * computeCancellation(model) * transform.computeMaNoiseGain(model.getPoint());
     }
 
     private Sensitivity computeSensitivity(Step step) {
