@@ -1,5 +1,6 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.series.ChunkValues;
 import java.util.List;
 
 /**
@@ -10,8 +11,8 @@ import java.util.List;
  * @param maxLags the longest lag at which each signal is read
  */
 record LoopLayout(List<Program> sections, int maxRegisterCount, int[] maxLags) {
-    /** AVX-512 has this many. On AVX2, a limit of 16 measured about the same: it trades spills for more loops. */
-    private static final int DEFAULT_MAX_REGISTER_COUNT = 32;
+    /** The vector registers of AVX-512, whose vectors hold all lanes, or of AVX2. */
+    static final int REGISTER_COUNT = VectorKernel.SPECIES.length() == ChunkValues.LANE_COUNT ? 32 : 16;
 
     /** Returns the layout with one loop for each of {@code sections}. */
     static LoopLayout createFixed(List<Program> sections, int[] maxLags) {
@@ -19,6 +20,6 @@ record LoopLayout(List<Program> sections, int maxRegisterCount, int[] maxLags) {
     }
 
     static LoopLayout createUnconstrained(Program program, int[] maxLags) {
-        return new LoopLayout(List.of(program), DEFAULT_MAX_REGISTER_COUNT, maxLags);
+        return new LoopLayout(List.of(program), REGISTER_COUNT, maxLags);
     }
 }

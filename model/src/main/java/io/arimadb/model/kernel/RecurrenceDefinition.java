@@ -37,6 +37,9 @@ final class RecurrenceDefinition {
     /** The number of filters, each with one product, that share a loop in the exact form of a common shape. */
     private static final int FILTERS_PER_EXACT_SECTION = 2;
 
+    /** A loop's current values, besides its weights, lags and sums. */
+    private static final int TEMPORARY_REGISTER_COUNT = 3;
+
     /** Adds a product, times {@code multiplier} and each of {@code gains}, to a sum. */
     record Summand(int sumIndex, int productIndex, double multiplier, List<Gain> gains) {}
 
@@ -124,12 +127,27 @@ final class RecurrenceDefinition {
 
     /**
      * Arranges a gradient so that its main loop depends on {@code p} and {@code q} alone: it sums the residuals even without
-     * a mean, and the exact form appends its filters in loops that depend on {@code q} alone.
+     * a mean, and the exact form appends its filters in loops that depend on {@code q} alone. A main loop that would
+     * spill registers is split after the residuals, and if necessary after the AR derivatives.
      */
     private void defineCommonSections() {
         internProduct(residual.operand(), residual.operand());
         internProduct(residual.operand(), ONE);
+        int p = getFactor(0).p();
+        int q = getFactor(0).q();
+        // The weights, lags and sums of the derivatives, and those that the residuals add.
+        int derivativeRegisterCount = q + (Math.max(p, q) + q) + (p + q);
+        int registerCount = derivativeRegisterCount + p + q + 2;
+        boolean isSplit = isSteady && p > 0 && q > 0 && registerCount >= LoopLayout.REGISTER_COUNT;
+        if (isSplit) {
+            endSection();
+        }
         for (Coefficient coefficient : listCoefficients()) {
+            if (isSplit
+                    && coefficient.equals(new Coefficient(Kind.MA, 0, 1))
+                    && derivativeRegisterCount + TEMPORARY_REGISTER_COUNT > LoopLayout.REGISTER_COUNT) {
+                endSection();
+            }
             internProduct(
                     residual.operand(), defineDerivative(List.of(coefficient)).operand());
             if (!isSteady && getOpenSection().filters().size() == FILTERS_PER_EXACT_SECTION) {

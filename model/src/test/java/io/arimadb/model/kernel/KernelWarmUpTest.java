@@ -22,7 +22,7 @@ class KernelWarmUpTest {
             allLoops.addAll(listLoops(recurrence.getGraphs().exact()));
         }
         allLoops.addAll(steadyLoops);
-        assertThat(steadyLoops).hasSize(25);
+        assertThat(steadyLoops).hasSize(LoopLayout.REGISTER_COUNT == 32 ? 25 : 37);
         assertThat(allLoops).hasSizeLessThanOrEqualTo(52);
     }
 
