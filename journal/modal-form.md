@@ -79,3 +79,9 @@ is far from accurate, and the optimizer followed the truncation error to a start
 | None | Fails after minutes | |
 | `ln(last product / energy of the differences)` | Converges in 9 s | (0,0,2) ends 12,700 units worse, on both series: its SSE is far above that energy |
 | **`ln(last product / SSE)`** | Converges in 8 s | (0,0,2) is unchanged |
+
+## A summary that the rows contradict
+
+A survey found a standard error of (1,1,1)(1,0,0)[48] 0.2% off. Seasonal orders have no modal form, and the slow root had amplified the
+summary's error to 2e-6 of SSE, where the estimate was 3e-10. A better estimate needs the gain of the whole filter, which cancelling roots
+make hard to bound. The first evaluation on the rows measures the error for free, so above 1e-10 the later ones compute their own Hessian.

@@ -64,12 +64,12 @@ final class IntegratedSeries {
         products = series.memoize(new CacheKey(d, lagCount), double[].class, this::computeProducts);
     }
 
-    /** {@code summary} is that of {@code order}. */
-    static boolean appliesTo(Order order, SeriesSummary summary) {
+    /** {@code summary} is any level of the summary of {@code order}. */
+    static boolean appliesTo(Order order, SeriesSummary summary, int lagCount) {
         return ModalObjective.supportsOrder(order)
                 && order.getDifferencingLag() <= MAX_D
                 && order.getArLag() > 0
-                && !SeriesSummary.isHeldWhole(summary.getRowCount() - 1, summary.getLagCount())
+                && !SeriesSummary.isHeldWhole(summary.getRowCount() - 1, lagCount)
                 && summary.getProducts()[0] > MIN_ENERGY_RATIO * (summary.getProducts()[0] - summary.getProducts()[1]);
     }
 

@@ -9,6 +9,7 @@ import io.arimadb.model.summary.SeriesSummary;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sum of squares of any undifferenced order, in a time that is proportional to its MA filter's decay length. */
@@ -24,14 +25,21 @@ final class ToeplitzObjective {
     /** The two-sided sequences that an evaluation holds at once, besides one for each coefficient. */
     private static final int SEQUENCE_COUNT = 14;
 
-    private final SeriesSummary summary;
+    private final Supplier<SeriesSummary> summary;
+    private final long maxLagCount;
     private final Order order;
     private final BiFunction<double[], double[], Quadratic> recurrence;
     private final @Nullable ToeplitzFold fold;
 
-    /** {@code recurrence} maps values and coefficients to their sum of squares. */
-    ToeplitzObjective(SeriesSummary summary, Order order, BiFunction<double[], double[], Quadratic> recurrence) {
+    /**
+     * Creates the objective without building its summary.
+     *
+     * @param maxLagCount the most lags to read
+     * @param recurrence maps values and coefficients to their sum of squares
+     */
+    ToeplitzObjective(Supplier<SeriesSummary> summary, long maxLagCount, Order order, BiFunction<double[], double[], Quadratic> recurrence) {
         this.summary = summary;
+        this.maxLagCount = maxLagCount;
         this.order = order;
         this.recurrence = recurrence;
         fold = ToeplitzFold.supportsOrder(order) ? new ToeplitzFold(order) : null;
@@ -39,8 +47,7 @@ final class ToeplitzObjective {
 
     /** Returns the fewest lags that give {@code accuracy}, or 0 if the summary lacks them or its rows are cheaper. */
     int findLagCount(double[] coefficients, Accuracy accuracy) {
-        long limit = summary.isWhole() ? summary.getRowCount() / SeriesSummary.MIN_ROWS_PER_LAG : summary.getLagCount();
-        return findLagCount(order, limit, lagCount -> hasAccuracy(coefficients, lagCount, accuracy));
+        return findLagCount(order, maxLagCount, lagCount -> hasAccuracy(coefficients, lagCount, accuracy));
     }
 
     Accuracy getAccuracy(double[] coefficients, int lagCount) {
@@ -62,14 +69,14 @@ final class ToeplitzObjective {
 
     /** {@code lagCount} lags must give {@code accuracy}. */
     Quadratic evaluate(double[] coefficients, int lagCount, Accuracy accuracy) {
-        SeriesSummary.Decomposition decomposition = summary.getDecomposition(lagCount);
+        SeriesSummary.Decomposition decomposition = summary.get().getDecomposition(lagCount);
         return evaluateForm(coefficients, decomposition.interior(), lagCount, accuracy)
                 .add(recurrence.apply(decomposition.edges(), coefficients));
     }
 
     /** Omits the terms of the first and last rows, whose share is about the decay length over the row count. */
     Quadratic evaluateWithoutEdges(double[] coefficients, int lagCount, Accuracy accuracy) {
-        return evaluateForm(coefficients, summary.getUndecomposed(), lagCount, accuracy);
+        return evaluateForm(coefficients, summary.get().getUndecomposed(), lagCount, accuracy);
     }
 
     /** Returns the form of a plain order for all lags of {@code interior}. */

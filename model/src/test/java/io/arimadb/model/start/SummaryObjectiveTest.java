@@ -19,7 +19,11 @@ import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.start.SummaryObjective.Estimate;
 import java.lang.foreign.MemorySegment;
+import io.arimadb.model.iteration.InterceptedSeries;
+import io.arimadb.model.series.ChunkTask;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
@@ -178,6 +182,24 @@ class SummaryObjectiveTest {
         double expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.VALUE)
                 .sse();
         assertThat(estimate.sumOfSquares().value()).isCloseTo(expected, within(1e-13 * expected));
+    }
+
+    @Test
+    void overDifferencedOrderBuildsOneLongSummary() {
+        LocalSeries rows = LocalSeries.of(simulateArma22(200_000, 1), 2);
+        List<ChunkTask> tasks = new ArrayList<>();
+        InterceptedSeries series = new InterceptedSeries(rows, (task, inputs) -> {
+            tasks.add(task);
+            return rows.runTask(task, inputs);
+        });
+        double[] coefficients = {0.99};
+        new SummaryObjective(series, Order.of(0, 1, 1), 1024).evaluate(coefficients, Accuracy.EXACT);
+        tasks.clear();
+
+        Estimate estimate = new SummaryObjective(series, Order.of(0, 1, 1), 16_384).evaluate(coefficients, Accuracy.EXACT);
+
+        assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
+        assertThat(tasks).hasSize(1);
     }
 
     /** The MA polynomial has two real roots; equal ones select the Toeplitz form, and one next to 1 the energies. */
