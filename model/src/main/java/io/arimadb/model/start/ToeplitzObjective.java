@@ -37,7 +37,11 @@ final class ToeplitzObjective {
      * @param maxLagCount the most lags to read
      * @param recurrence maps values and coefficients to their sum of squares
      */
-    ToeplitzObjective(Supplier<SeriesSummary> summary, long maxLagCount, Order order, BiFunction<double[], double[], Quadratic> recurrence) {
+    ToeplitzObjective(
+            Supplier<SeriesSummary> summary,
+            long maxLagCount,
+            Order order,
+            BiFunction<double[], double[], Quadratic> recurrence) {
         this.summary = summary;
         this.maxLagCount = maxLagCount;
         this.order = order;

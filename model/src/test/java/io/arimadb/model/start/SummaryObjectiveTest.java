@@ -12,15 +12,15 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.start.SummaryObjective.Estimate;
 import java.lang.foreign.MemorySegment;
-import io.arimadb.model.iteration.InterceptedSeries;
-import io.arimadb.model.series.ChunkTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -196,7 +196,8 @@ class SummaryObjectiveTest {
         new SummaryObjective(series, Order.of(0, 1, 1), 1024).evaluate(coefficients, Accuracy.EXACT);
         tasks.clear();
 
-        Estimate estimate = new SummaryObjective(series, Order.of(0, 1, 1), 16_384).evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(series, Order.of(0, 1, 1), 16_384).evaluate(coefficients, Accuracy.EXACT);
 
         assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
         assertThat(tasks).hasSize(1);
