@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -74,7 +75,7 @@ public final class AnalystsBenchmark implements Callable<Integer> {
         AnswerChecker checker = new AnswerChecker(cluster::getChunkRows);
         SearchReport report = new SearchReport(traffic);
         for (int runIndex = 0; runIndex < runCount; runIndex++) {
-            List<CompletedSearch> searches = executeRun(runIndex, analysts, series);
+            List<CompletedSearch> searches = executeRun(runIndex, analysts, reloadColdSeries(series));
             report.printRun(searches);
             checker.checkSearches(searches);
         }
@@ -123,9 +124,6 @@ public final class AnalystsBenchmark implements Callable<Integer> {
                         seed + runIndex, settled.getSeries().getDefinition().index());
                 settlementTraffic.scheduleWrites(run, settled, traffic.windowSeconds, new SplittableRandom(seriesSeed));
             }
-            if (traffic.scenario == Scenario.COLD_SORT || traffic.scenario == Scenario.COLD_SERIES) {
-                invalidateLayout(series.getFirst());
-            }
             if (runIndex < startEpochSeconds.length) {
                 Blocking.sleep(Duration.between(Instant.now(), Instant.ofEpochSecond(startEpochSeconds[runIndex])));
             }
@@ -142,12 +140,18 @@ public final class AnalystsBenchmark implements Callable<Integer> {
         return traffic.scenario == Scenario.SETTLEMENT;
     }
 
-    private void invalidateLayout(TrackedSeries series) throws SQLException {
-        try (Connection connection = cluster.connect()) {
-            series.getDefinition()
-                    .createClient(connection)
-                    .invalidateLayout(series.getRowCount(series.getStartedWriteCount()));
+    /** Only a new table is cold, since clustering lasts. The run starts at the commit of its load. */
+    private List<TrackedSeries> reloadColdSeries(List<TrackedSeries> series) throws SQLException {
+        List<TrackedSeries> reloaded = new ArrayList<>(series);
+        if (traffic.scenario == Scenario.COLD_SORT || traffic.scenario == Scenario.COLD_SERIES) {
+            try (Connection connection = cluster.connect()) {
+                SeriesDefinition definition = series.getFirst().getDefinition();
+                SearchClient client = definition.createClient(connection);
+                client.dropTable();
+                reloaded.set(0, TrackedSeries.prepareTable(definition, client));
+            }
         }
+        return reloaded;
     }
 
     private void printTotals(SearchReport report, AnswerChecker checker) {

@@ -153,7 +153,7 @@ public record SearchClient(Connection connection, String table, long keyStep) {
      * Makes the next search build every chunk again, without changing a row. It commits and then deletes three keys outside the
      * series, spaced so that {@link KeyRangeSet#coverKeys} logs the range between the first two as changed.
      */
-    public void invalidateLayout(long rowCount) throws SQLException {
+    void invalidateLayout(long rowCount) throws SQLException {
         long bucketWidth = 2 * Long.highestOneBit(rowCount * keyStep);
         execute("INSERT INTO %s VALUES (-1, 0), (%s, 0), (%s, 0)".formatted(table, bucketWidth, 128 * bucketWidth));
         execute("DELETE FROM %s WHERE ts < 0 OR ts >= %s".formatted(table, bucketWidth));

@@ -109,6 +109,25 @@ class RedistributionTest {
         assertThat(blockStores.getFirst().contains(BLOCK_ID)).isFalse();
     }
 
+    /** The second source has none of the keys. Worker 1 lacks its blocks, so the call for both sources fails. */
+    @Test
+    void fetchesJoinedSourcesSeparatelyWhenTheirWorkerFails() {
+        List<BlockId> otherIds = List.of(new BlockId(2, 0), new BlockId(2, 1));
+        for (BlockId id : otherIds) {
+            RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION));
+            rows.appendLong(0, -1000);
+            rows.appendDouble(1, 0);
+            rows.endRow();
+            blockStores.get(2).write(BlockEncoder.encode(id, rows.build(), 0).bytes());
+        }
+        BlockSource largerSource = BlockSource.newBuilder()
+                .addAllWorkerIds(List.of(1, 2))
+                .addBlocks(BlockRun.newBuilder().setTransactionId(2).addAllSequences(List.of(0, 1)))
+                .build();
+
+        assertChunksAreExact(BlockSource.newBuilder().addWorkerIds(1), largerSource);
+    }
+
     @Test
     void leavesTheItemsThatExceedOneResponseToTheNextRequest() {
         assertChunksAreExact(BlockSource.newBuilder().addWorkerIds(0));
@@ -130,7 +149,7 @@ class RedistributionTest {
         assertThat(response.getMissingIndexesList()).isEmpty();
     }
 
-    private void assertChunksAreExact(BlockSource.Builder source) {
+    private void assertChunksAreExact(BlockSource.Builder source, BlockSource... otherSources) {
         source.addBlocks(
                 BlockRun.newBuilder().setTransactionId(BLOCK_ID.transactionId()).addSequences(BLOCK_ID.sequence()));
         for (int firstRow = 0; firstRow < values.length; firstRow += CHUNK_ROW_COUNT) {
@@ -143,6 +162,7 @@ class RedistributionTest {
                     .build();
             BuildChunksRequest request = BuildChunksRequest.newBuilder()
                     .addSources(source)
+                    .addAllSources(List.of(otherSources))
                     .addChunks(PlannedChunk.newBuilder().setId(id).setStoredRowCount(CHUNK_ROW_COUNT))
                     .build();
 
