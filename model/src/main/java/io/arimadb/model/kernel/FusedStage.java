@@ -61,8 +61,13 @@ final class FusedStage {
         boolean isOneAnInput =
                 part.filters().stream().anyMatch(filter -> filter.input().equals(one));
         int constantSignal = isOneAnInput ? -1 : signalNumbers.getOrDefault(one, -1);
+        // Without lags or sums, a narrow register can visit the elements in memory order, instead of each cache line twice.
+        boolean isElementwise = part.products().isEmpty()
+                && part.streamOperands().allMatch(operand -> operand.lag() == 0)
+                && storedSignals.size() == part.filters().size();
+        int stride = isElementwise ? InstructionSet.forLaneCount(laneCount).getRegisterLaneCount() : laneCount;
         return new Loop.Shape(
-                body, List.copyOf(registerLags), storedSignals, constantSignal, weightNumbers.size(), laneCount);
+                body, List.copyOf(registerLags), storedSignals, constantSignal, weightNumbers.size(), stride);
     }
 
     /** Returns the kernel that runs {@code loop} for this stage, whose first product has {@code firstProductIndex}. */
@@ -82,9 +87,9 @@ final class FusedStage {
             for (int signal : storedSignals) {
                 signals.reserveTile(signal, stepCount);
             }
-            for (int lane = 0; lane < signals.getLaneCount(); lane += laneStride) {
+            for (int lane = 0; lane < shape.laneCount(); lane += laneStride) {
                 loop.runSteps(
-                        binding, signals.getWindows(), signals.getStepIndexes(), weights, laneSums, lane, stepCount);
+                        binding, signals.getWindows(), signals.getStepIndexes(), weights, laneSums, lane, stepCount * (laneCount / shape.laneCount()));
             }
         };
     }
