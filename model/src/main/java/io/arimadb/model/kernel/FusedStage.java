@@ -61,7 +61,8 @@ final class FusedStage {
         boolean isOneAnInput =
                 part.filters().stream().anyMatch(filter -> filter.input().equals(one));
         int constantSignal = isOneAnInput ? -1 : signalNumbers.getOrDefault(one, -1);
-        // Without lags or sums, a narrow register can visit the elements in memory order, instead of each cache line twice.
+        // Without lags or sums, a narrow register can visit the elements in memory order, instead of each cache line
+        // twice.
         boolean isElementwise = part.products().isEmpty()
                 && part.streamOperands().allMatch(operand -> operand.lag() == 0)
                 && storedSignals.size() == part.filters().size();
@@ -89,7 +90,13 @@ final class FusedStage {
             }
             for (int lane = 0; lane < shape.laneCount(); lane += laneStride) {
                 loop.runSteps(
-                        binding, signals.getWindows(), signals.getStepIndexes(), weights, laneSums, lane, stepCount * (laneCount / shape.laneCount()));
+                        binding,
+                        signals.getWindows(),
+                        signals.getStepIndexes(),
+                        weights,
+                        laneSums,
+                        lane,
+                        stepCount * (laneCount / shape.laneCount()));
             }
         };
     }

@@ -14,6 +14,7 @@ import io.arimadb.model.series.TaskInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -98,7 +99,19 @@ class KernelTest {
 
     private static int hashResults(KernelKind kind) {
         Random random = new Random(1);
-        return Arrays.hashCode(evaluateTasks(createChunk(random, 3001), createInputs(random), kind));
+        ChunkValues chunk = createChunk(random, 3001);
+        List<TaskInput> inputs = new ArrayList<>(createInputs(random));
+        // The vector width decides how the loops of the common shapes are split.
+        for (Recurrence common : KernelWarmUp.listCommonRecurrences()) {
+            RecurrenceShape shape = common.getShape();
+            double[] coefficients =
+                    random.doubles(shape.getCoefficientCount(), -0.3, 0.3).toArray();
+            RecurrenceTask task = RecurrenceTask.of(
+                    new Recurrence(shape.order(), coefficients, shape.derivativeOrder()), 1L << 34, Seeding.LANES);
+            inputs.add(new TaskInput(task, 0, new double[0], new double[0]));
+            inputs.add(new TaskInput(task, 1L << 33, new double[task.historyLength()], new double[0]));
+        }
+        return Arrays.hashCode(evaluateTasks(chunk, inputs, kind));
     }
 
     private static ChunkValues createChunk(Random random, int rowCount) {
