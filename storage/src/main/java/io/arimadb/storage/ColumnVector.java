@@ -129,7 +129,8 @@ public final class ColumnVector {
         charCount = 0;
     }
 
-    private void reserveLongs(int count) {
+    /** Makes room for {@code count} more fixed-width values. */
+    public void reserveLongs(int count) {
         if (size + count > longs.length) {
             longs = Arrays.copyOf(longs, Math.max(size + count, 2 * size));
         }

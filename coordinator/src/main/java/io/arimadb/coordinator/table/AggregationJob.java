@@ -120,7 +120,7 @@ final class AggregationJob implements Job {
                                 .collect(Comparators.greatest(
                                         workerId == Attempt.NO_WORKER ? 1 : blocksPerRequest, byBacklog));
                 if (indexes.isEmpty()) {
-                    workerIds.remove(workerId);
+                    workerIds.remove(/* element */ workerId);
                 } else {
                     assignedIndexes.addAll(indexes);
                     busyWorkerIds.add(workerId);

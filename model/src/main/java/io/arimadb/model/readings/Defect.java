@@ -17,14 +17,14 @@ public record Defect(Kind kind, long firstKey, long lastKey, long count) {
     /** Returns the first {@code maxCount} gaps between the ascending {@code keys}, which have distinct grid times. */
     public static List<Defect> listGaps(TimeGrid grid, long[] keys, int keyCount, int maxCount) {
         List<Defect> gaps = new ArrayList<>();
-        long previousIndex = 0;
-        for (int i = 0; i < keyCount && gaps.size() < maxCount; i++) {
-            long index = grid.getIndex(keys[i]);
-            if (i > 0 && index - 1 > previousIndex) {
-                long count = grid.countMissing(keys[i - 1], keys[i]);
-                gaps.add(new Defect(Kind.GAP, grid.getKey(previousIndex + 1), grid.getKey(index - 1), count));
+        for (int i = grid.skipRegularKeys(keys, 1, keyCount);
+                i < keyCount && gaps.size() < maxCount;
+                i = grid.skipRegularKeys(keys, i + 1, keyCount)) {
+            long count = grid.countMissing(keys[i - 1], keys[i]);
+            if (count > 0) {
+                long firstKey = grid.getKey(grid.getIndex(keys[i - 1]) + 1);
+                gaps.add(new Defect(Kind.GAP, firstKey, grid.getKey(grid.getIndex(keys[i]) - 1), count));
             }
-            previousIndex = index;
         }
         return gaps;
     }

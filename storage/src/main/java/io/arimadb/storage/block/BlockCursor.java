@@ -25,6 +25,8 @@ public final class BlockCursor {
     private final int visibleRowCount;
     private final int batchRowCount;
     private int remainingRowCount;
+    /** Scratch memory of {@link #readMatches}. */
+    private int[] rowIndexes = {};
 
     /** The descending order is the exact reverse of the ascending one, also among equal keys. */
     public BlockCursor(
@@ -81,7 +83,9 @@ public final class BlockCursor {
                 matches[index] &= columnMatches[index];
             }
         }
-        int[] rowIndexes = new int[count];
+        if (rowIndexes.length < count) {
+            rowIndexes = new int[count];
+        }
         int matchCount = 0;
         int testedCount = 0;
         for (; testedCount < count && matchCount < maxRowCount; testedCount++) {
@@ -90,6 +94,9 @@ public final class BlockCursor {
             matchCount += matches[index] ? 1 : 0;
         }
         remainingRowCount -= testedCount;
+        if (columnIndexes.isEmpty()) {
+            return new RowBatch(List.of(), matchCount);
+        }
         return matchCount == 0
                 ? RowBatch.builder(getColumnTypes()).build()
                 : new RowBatch(columnIndexes.stream().map(decoder).toList(), count)

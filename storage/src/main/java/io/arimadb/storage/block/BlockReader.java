@@ -75,11 +75,17 @@ public final class BlockReader {
 
     ColumnVector readColumn(Block block, int columnIndex, List<RowRange> rowRanges) {
         ColumnVector column = new ColumnVector(block.getColumnTypes().get(columnIndex));
+        column.reserveLongs(column.getType().isStoredAsText() ? 0 : RowRange.countRows(rowRanges));
         ColumnVector page = new ColumnVector(column.getType());
         forEachPage(rowRanges, (pageIndex, offset, count) -> {
-            page.clear();
-            pageCodec.decode(loadPage(block, columnIndex, pageIndex), block.getPageRowCount(pageIndex), page);
-            column.appendRange(page, offset, count);
+            int pageRowCount = block.getPageRowCount(pageIndex);
+            if (count == pageRowCount) {
+                pageCodec.decode(loadPage(block, columnIndex, pageIndex), pageRowCount, column);
+            } else {
+                page.clear();
+                pageCodec.decode(loadPage(block, columnIndex, pageIndex), pageRowCount, page);
+                column.appendRange(page, offset, count);
+            }
         });
         return column;
     }

@@ -28,7 +28,9 @@ class ReportedQueriesTest {
                     servers.executeOnEach(sql.replace("/*time_column*/", "WITH (time_column = 'meter')"), sql);
                     continue;
                 }
-                ServerPair.Comparison comparison = servers.compareQuery(sql);
+                // Clustering changes which row an unordered scan returns first.
+                ServerPair.Comparison comparison =
+                        servers.compareQuery(sql.replace("FROM r LIMIT 1", "FROM r ORDER BY ts LIMIT 1"));
                 if (comparison.actual().sqlState().equals("0A000")) {
                     refused.add(sql);
                 } else if (!comparison.hasEqualRows() && !sql.contains(INEXACT_COMPARISON)) {
