@@ -58,7 +58,10 @@ class SumGroupsTest {
     private SumGroups createGroups(double center, int... versions) {
         List<ChunkReference> references = Arrays.stream(versions)
                 .mapToObj(version -> new ChunkReference(
-                        null, ChunkView.newBuilder().setId(ChunkId.newBuilder().setVersion(version)).build()))
+                        null,
+                        ChunkView.newBuilder()
+                                .setId(ChunkId.newBuilder().setVersion(version))
+                                .build()))
                 .toList();
         ChunkSequence sequence = new ChunkSequence(references, Collections.nCopies(versions.length, 100));
         return new SumGroups(sequence, new SummaryTask(Differencing.NONE, 2, center, FORMAT), 2, cache);
