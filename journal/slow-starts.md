@@ -88,3 +88,24 @@ fitted, and the Hessian in each evaluation.
 An order whose start is inexact used to iterate twice: for its own fit, and for the larger orders. They now wait for its run. If a larger order
 was first, the fit repeats the run, because `arima_iterations` reports each fit's own passes. `pass_count` still includes the nested orders' passes,
 so that it does not depend on the search.
+
+## At a client
+
+Warm searches through psql on 3e7 rows, with two workers of two cores each, in three alternating runs on a machine at a load of 24 to 32.
+The second version, 64ef16e, also has the changes to the kernels, so only the passes above show each change's gain alone.
+
+| Search | 0.2.0, seconds | Passes | 64ef16e, seconds | Passes |
+|---|---|---|---|---|
+| `(0..3,1,0..2)` on white noise | 1.8 to 2.1 | 34, at most 14 | 0.23 to 0.29 | 20, at most 2 |
+| `(1..4,0,0..2)` on a random walk | 10.2 to 10.7 | 203, at most 36 | 0.86 to 1.03 | 18, at most 3 |
+| `(2,0,1)(1,0,1)[48](0,1,1)[336]` on `shape => 'load'` | 4.5 to 4.9 | 46 | 2.7 to 4.3 | 12 |
+
+The seasonal search gains least. Its start takes about 1.7 s of the coordinator's CPU, measured on 2e7 rows, mostly for edge terms on 2^19 rows.
+
+## Not built
+
+| Idea | Estimate |
+|---|---|
+| Reuse the Hessian after a step below 1e-5 | Two of seven Hessians in the seasonal fit. In a narrow valley it could change the standard errors |
+| Reuse the edge terms in every seasonal descent | They are 70% of the 0.15 to 0.7 s that such a start takes on feeders |
+| Explore an order's nested orders in parallel | `(5,d,3)` takes about 2,200 evaluations and 0.1 s on a loaded core, with no dominant method in the profile. Twelve orders already occupy four cores for about half of that |
