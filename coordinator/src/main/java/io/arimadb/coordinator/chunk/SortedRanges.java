@@ -12,6 +12,7 @@ import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -29,6 +31,7 @@ import java.util.function.Predicate;
 public final class SortedRanges {
     private final Function<TableSnapshot, ListenableFuture<?>> sortStarter;
     private final Map<Long, Sort> sortsByTableId = new ConcurrentHashMap<>();
+    private final Map<Long, IntSupplier> progressByTableId = new ConcurrentHashMap<>();
     private final AtomicInteger openSeriesCount = new AtomicInteger();
 
     /**
@@ -42,6 +45,12 @@ public final class SortedRanges {
     /** {@code sortStarter} returns a future that succeeds once the table's sort is added, or will not be. */
     public SortedRanges(Function<TableSnapshot, ListenableFuture<?>> sortStarter) {
         this.sortStarter = sortStarter;
+    }
+
+    /** Tells searches how many of the table's ranges are sorted, until the result is run. */
+    public Runnable trackProgress(long tableId, IntSupplier sortedCount) {
+        progressByTableId.put(tableId, sortedCount);
+        return () -> progressByTableId.remove(tableId, sortedCount);
     }
 
     public void addSort(Sort sort) {
@@ -64,13 +73,29 @@ public final class SortedRanges {
 
     /** Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}. */
     void sortRanges(SeriesContext context, Scheduler scheduler) {
-        scheduler.await(scheduler.startTimeout(
+        long tableId = context.getSnapshot().id();
+        waitWhileAdvancing(
+                scheduler,
                 sortStarter.apply(context.getSnapshot()),
-                context.getRetryPolicy().timeout()));
-        Sort sort = sortsByTableId.get(context.getSnapshot().id());
+                context.getRetryPolicy().timeout(),
+                () -> progressByTableId.getOrDefault(tableId, () -> 0).getAsInt());
+        Sort sort = sortsByTableId.get(tableId);
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));
         }
+    }
+
+    /**
+     * Returns when {@code sortEnd} is done, or {@code progress} has not changed for {@code timeout}. A search that left a
+     * running sort would start a second exchange beside it.
+     */
+    static void waitWhileAdvancing(
+            Scheduler scheduler, ListenableFuture<?> sortEnd, Duration timeout, IntSupplier progress) {
+        int earlierProgress;
+        do {
+            earlierProgress = progress.getAsInt();
+            scheduler.await(scheduler.startTimeout(sortEnd, timeout));
+        } while (!sortEnd.isDone() && progress.getAsInt() != earlierProgress);
     }
 
     /** Returns the blocks of {@code snapshot}, with a sorted block in place of each range that has the same rows in both. */

@@ -92,6 +92,10 @@ final class RangeSortJob implements Job {
         return blocks;
     }
 
+    int getSortedCount() {
+        return blocksByIndex.size();
+    }
+
     long getFetchedByteCount() {
         return fetchedByteCount.sum();
     }

@@ -100,11 +100,14 @@ record TableClusterer(
                 .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
         RangeSortJob job =
                 new RangeSortJob(context.getChunkCluster(), table, transactionId, assignRanges(table, planner));
+        Runnable untrackAction = sortedRanges.trackProgress(table.id(), job::getSortedCount);
         try {
             context.getScheduler().runJob(job, RETRY_POLICY);
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             LOGGER.info("Cannot sort all ranges of table {} now: {}", table, e.getMessage());
+        } finally {
+            untrackAction.run();
         }
         Metrics.counter("arimadb.clustering.fetched.bytes").increment((double) job.getFetchedByteCount());
         shareSort(table, job);
