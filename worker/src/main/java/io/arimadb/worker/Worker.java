@@ -43,6 +43,10 @@ public final class Worker implements AutoCloseable {
     private final BlockStore blockStore;
     private final BlockScrubber scrubber;
     private final int segmentCount;
+
+    /** Workers without TLS share one machine and often serve only short series, so they warm up on demand. */
+    private final boolean defersWarmUp;
+
     private final ChunkStore chunkStore;
     private final RpcChannels channels;
     private final RpcServer server;
@@ -51,6 +55,7 @@ public final class Worker implements AutoCloseable {
 
     private Worker(WorkerConfig config) {
         segmentCount = config.segmentCount();
+        defersWarmUp = config.tls() == null;
         List<Path> directories = IntStream.range(0, segmentCount)
                 .mapToObj(index -> config.dataDirectory().resolve("segment-" + index))
                 .toList();
@@ -131,7 +136,7 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    /** Prepares code and memory for long series, once this worker stores enough rows to expect them. */
+    /** Prepares code and memory for long series. */
     private void warmUp() {
         try {
             waitForBlocks(WARM_UP_BLOCK_BYTES);
@@ -155,10 +160,11 @@ public final class Worker implements AutoCloseable {
     }
 
     private void waitForBlocks(long byteCount) throws InterruptedException {
-        while (getSegmentUsage().stream()
-                        .mapToLong(SegmentUsage::getDiskUsedBytes)
-                        .sum()
-                < byteCount) {
+        while (defersWarmUp
+                && getSegmentUsage().stream()
+                                .mapToLong(SegmentUsage::getDiskUsedBytes)
+                                .sum()
+                        < byteCount) {
             Thread.sleep(Duration.ofMillis(250));
         }
     }

@@ -25,7 +25,7 @@ final class TableAggregator {
                 .addAllFilters(Lists.transform(filters, BlockMessages::toMessage))
                 .setRange(BlockMessages.toMessage(reader.getRange()))
                 .build();
-        // In order of block id, so that a floating-point sum does not depend on placement.
+        // In the order of the blocks, so that a floating-point sum does not depend on placement.
         List<BlockAggregate> blocks = AggregationJob.aggregateBlocks(reader, readBlocks, template);
         List<ColumnAggregates> columns = new ArrayList<>();
         for (int columnIndex : columnIndexes) {

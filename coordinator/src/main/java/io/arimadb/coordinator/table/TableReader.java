@@ -13,6 +13,7 @@ import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -67,11 +68,13 @@ final class TableReader {
         return masked.tombstones().size();
     }
 
-    /** Returns the blocks that can hold a visible row, in order of id. A lost block thus stops no read once deleted. */
+    /** Returns the blocks that can hold a visible row, in commit order and then by key. A lost block thus stops no read once deleted. */
     List<BlockEntry> listBlocks() {
         return table.getBlocks().stream()
                 .filter(block -> keys.overlaps(block.keyRange())
                         && !masked.tombstones().deletesAll(clipRange(block), block.commitOrder()))
+                .sorted(Comparator.comparing(BlockEntry::commitOrder)
+                        .thenComparingLong(block -> block.keyRange().firstKey()))
                 .toList();
     }
 
