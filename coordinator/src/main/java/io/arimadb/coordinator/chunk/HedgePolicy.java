@@ -8,8 +8,7 @@ import java.time.Duration;
  * uniformly busy does not make itself busier.
  */
 final class HedgePolicy {
-    /** The further delay before a hedge that would have to fetch its rows from other workers. */
-    static final long TRANSFER_ALLOWANCE_NANOS = Duration.ofMillis(300).toNanos();
+    private static final long TRANSFER_ALLOWANCE_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final long MINIMUM_DELAY_NANOS = Duration.ofMillis(60).toNanos();
     private static final long UNCOMPARED_DELAY_NANOS = Duration.ofMillis(400).toNanos();
@@ -61,6 +60,13 @@ final class HedgePolicy {
         double estimateNanos(double size) {
             return count == 0 ? 0 : totalNanos * Math.max(1.0 / count, size / (totalSize + 1));
         }
+    }
+
+    /** Returns the longer delay of a hedge that would fetch its rows from other workers, which slows them all. */
+    static long extendForTransfer(long delayNanos, Work work) {
+        return delayNanos
+                + TRANSFER_ALLOWANCE_NANOS
+                + Math.min(delayNanos, REMOTE_BUILD_NANOS_PER_ROW * work.rowsPerCore);
     }
 
     void recordCompletion(Work work, long elapsedNanos) {

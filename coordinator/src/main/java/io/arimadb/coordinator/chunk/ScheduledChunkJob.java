@@ -222,7 +222,7 @@ final class ScheduledChunkJob implements Job {
             }
             return placement.areAllLocal(Lists.transform(assignment.indexes(), chunks::get), others)
                     ? delayNanos
-                    : delayNanos + HedgePolicy.TRANSFER_ALLOWANCE_NANOS;
+                    : HedgePolicy.extendForTransfer(delayNanos, work);
         }
 
         private HedgePolicy.Work measureWork(List<Integer> indexes) {
