@@ -53,7 +53,7 @@ The pool also avoids closing one shared arena per chunk, which stops all threads
 
 At first they were made at full pace as soon as a worker had built its chunks. Per-machine traffic showed them competing
 with the slower workers that were still fetching. They now pause during a large redistribution and slow down during
-searches. This change was not timed alone.
+searches. This change was not timed alone. chunk-placement.md replaces these copies with builds from local blocks.
 
 ## First search after a start, 3e8 rows on 10 machines
 
