@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import com.google.common.collect.Range;
+import com.google.common.collect.TreeRangeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -29,7 +32,7 @@ public final class HeapAuditor implements AutoCloseable {
     private final ToLongFunction<HeapUsage> limitBytes;
     private final List<BackgroundLoop> loops;
     private final Map<String, String> violationsByNode = new ConcurrentSkipListMap<>();
-    private final AtomicInteger collectionCount = new AtomicInteger();
+    private final Queue<Range<Long>> collectionPeriods = new ConcurrentLinkedQueue<>();
 
     /** One process's heap after a garbage collection. */
     public record HeapUsage(long liveBytes, long unreservedBytes, long budgetBytes) {
@@ -66,7 +69,14 @@ public final class HeapAuditor implements AutoCloseable {
     }
 
     public int getCollectionCount() {
-        return collectionCount.get();
+        return collectionPeriods.size();
+    }
+
+    /** Returns how much of {@code period}, in {@link System#nanoTime}, the audit spent on forcing collections. */
+    public long getCollectionNanos(Range<Long> period) {
+        return TreeRangeSet.create(collectionPeriods).subRangeSet(period).asRanges().stream()
+                .mapToLong(overlap -> overlap.upperEndpoint() - overlap.lowerEndpoint())
+                .sum();
     }
 
     @Override
@@ -80,8 +90,9 @@ public final class HeapAuditor implements AutoCloseable {
             return;
         }
         for (int count = 0; count < CONFIRMATION_COUNT && usage.isPresent(); count++) {
-            collectionCount.incrementAndGet();
+            long startNanos = System.nanoTime();
             usage = measureHeap(node).filter(this::isOverLimit);
+            collectionPeriods.add(Range.closedOpen(startNanos, System.nanoTime()));
         }
         usage.ifPresent(confirmed -> violationsByNode.put(
                 node.toString(),

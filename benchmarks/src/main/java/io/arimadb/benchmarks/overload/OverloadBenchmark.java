@@ -64,7 +64,7 @@ public final class OverloadBenchmark implements Callable<Integer> {
                 // The benchmark does not know the temporary directory of a running cluster.
                 if (scenario != Scenario.CLEANED_DIRECTORY) {
                     System.out.println(scenario);
-                    recordFailures(scenario, new ScenarioRun(scenario, clients).runScenario(() -> {}));
+                    recordFailures(scenario, new ScenarioRun(scenario, clients, _ -> 0).runScenario(() -> {}));
                 }
             }
             measurePolling(clients);
@@ -123,8 +123,7 @@ public final class OverloadBenchmark implements Callable<Integer> {
         try (HeapAuditor auditor = new HeapAuditor(processes)) {
             recordFailures(
                     scenario,
-                    new ScenarioRun(scenario, clients)
-                            .runScenario(() -> nodes.forEach(node -> HeapAuditor.measureHeap(node)
+                    new ScenarioRun(scenario, clients, auditor::getCollectionNanos).runScenario(() -> nodes.forEach(node -> HeapAuditor.measureHeap(node)
                                     .ifPresent(usage -> System.out.println("  " + node + ": " + usage)))));
             System.out.println("  full collections that the audit forced: " + auditor.getCollectionCount());
             recordFailures(scenario, auditor.getViolations());

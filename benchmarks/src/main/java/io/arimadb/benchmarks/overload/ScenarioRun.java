@@ -23,6 +23,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import com.google.common.collect.Range;
+import com.google.common.collect.Lists;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -38,11 +41,14 @@ final class ScenarioRun {
     private final Scenario scenario;
     private final Scenario.Load load;
     private final OverloadClients clients;
+    private final ToLongFunction<Range<Long>> auditNanos;
     private final Queue<Connection> sessions = new ConcurrentLinkedQueue<>();
     private final List<String> failures = new ArrayList<>();
     private volatile boolean isLoaded = true;
 
-    ScenarioRun(Scenario scenario, OverloadClients clients) {
+    /** @param auditNanos gives the part of a period that the benchmark itself spent on pausing the cluster */
+    ScenarioRun(Scenario scenario, OverloadClients clients, ToLongFunction<Range<Long>> auditNanos) {
+        this.auditNanos = auditNanos;
         this.scenario = scenario;
         this.load = scenario.getLoad();
         this.clients = clients;
@@ -52,7 +58,7 @@ final class ScenarioRun {
     List<String> runScenario(Runnable finalAction) throws SQLException {
         String fitId = runSetup();
         try (Connection light = clients.connectAs(LIGHT_USER)) {
-            FutureTask<List<Double>> searches = new FutureTask<>(() -> repeatSearch(light));
+            FutureTask<List<Range<Long>>> searches = new FutureTask<>(() -> repeatSearch(light));
             Thread.ofPlatform().daemon().start(searches);
             runSessions(fitId);
             checkNewSession(
@@ -62,11 +68,7 @@ final class ScenarioRun {
             checkNewSession("administrator", clients::connectAdministrator, "SELECT count(*) FROM arimadb_workers");
             Blocking.sleep(IDLE_DURATION);
             isLoaded = false;
-            List<Double> millis = Blocking.await(searches);
-            printTimes("other user's searches", millis);
-            if (Collections.max(millis) > MAX_SEARCH_MILLIS) {
-                failures.add("the other user's slowest search took over %.0f ms".formatted(MAX_SEARCH_MILLIS));
-            }
+            checkSearchTimes(Blocking.await(searches));
             checkNoQueryRuns();
             finalAction.run();
             return failures;
@@ -143,14 +145,30 @@ final class ScenarioRun {
         }
     }
 
-    /** Each search has a new text, so that it is parsed and planned as an analyst's is. */
-    private List<Double> repeatSearch(Connection connection) throws SQLException {
-        List<Double> millis = new ArrayList<>();
+    /** Returns each search's period. Each has a new text, so that it is parsed and planned as an analyst's is. */
+    private List<Range<Long>> repeatSearch(Connection connection) throws SQLException {
+        List<Range<Long>> periods = new ArrayList<>();
         while (isLoaded) {
-            millis.add(measureMillis(connection, OverloadClients.SEARCH + " -- " + UUID.randomUUID()));
+            long startNanos = System.nanoTime();
+            execute(connection, OverloadClients.SEARCH + " -- " + UUID.randomUUID());
+            periods.add(Range.closedOpen(startNanos, System.nanoTime()));
             Blocking.sleep(SEARCH_INTERVAL);
         }
-        return millis;
+        return periods;
+    }
+
+    private void checkSearchTimes(List<Range<Long>> periods) {
+        printTimes("other user's searches", Lists.transform(periods, ScenarioRun::toMillis));
+        List<Double> netMillis =
+                Lists.transform(periods, period -> toMillis(period) - auditNanos.applyAsLong(period) / 1e6);
+        printTimes("the same, less forced collections", netMillis);
+        if (Collections.max(netMillis) > MAX_SEARCH_MILLIS) {
+            failures.add("the other user's slowest search took over %.0f ms".formatted(MAX_SEARCH_MILLIS));
+        }
+    }
+
+    private static double toMillis(Range<Long> period) {
+        return (period.upperEndpoint() - period.lowerEndpoint()) / 1e6;
     }
 
     private static String describeError(SQLException error) {

@@ -223,6 +223,20 @@ final class RaftNode implements AutoCloseable {
     }
 
     CoordinatorStatus getStatus() {
+        CoordinatorStatus.Builder status = getStatusForRead().toBuilder();
+        TermIndex lastEntry = getLastEntry(getDivision());
+        recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
+                .ifPresent(status::setRecovery);
+        return status.setLastEntryTerm(lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry.getIndex())
+                .build();
+    }
+
+    /**
+     * Returns the status without the log's last entry, which a read does not need. Ratis guards that entry with a fair
+     * lock, in whose queue concurrent reads and appends would each wait for the scheduling of all earlier threads.
+     */
+    CoordinatorStatus getStatusForRead() {
         RaftServer.Division current = getDivision();
         // In this order, the commit index is at least that of the epoch's start, and the term at least that of
         // admission.
@@ -230,22 +244,16 @@ final class RaftNode implements AutoCloseable {
         long epoch = getLeaderEpoch();
         long commitIndex = current.getRaftLog().getLastCommittedIndex();
         long term = current.getInfo().getCurrentTerm();
-        TermIndex lastEntry = getLastEntry(current);
-
-        CoordinatorStatus.Builder status = CoordinatorStatus.newBuilder()
+        return CoordinatorStatus.newBuilder()
                 .setCoordinatorId(config.coordinatorId())
                 .setTerm(term)
                 .setLeader(epoch != 0 && epoch == term)
                 .setVoter(isVoter)
                 .setCommitIndex(commitIndex)
-                .setLastEntryTerm(lastEntry.getTerm())
-                .setLastEntryIndex(lastEntry.getIndex())
                 .setHistory(history.getHistory())
                 .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
-                .setDiskDelayMillis(stallGuard.getDelay().toMillis());
-        recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
-                .ifPresent(status::setRecovery);
-        return status.build();
+                .setDiskDelayMillis(stallGuard.getDelay().toMillis())
+                .build();
     }
 
     /** Returns the term that this coordinator leads, once it has applied all earlier terms, and otherwise 0. */

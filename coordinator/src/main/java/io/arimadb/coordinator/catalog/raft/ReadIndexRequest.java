@@ -23,7 +23,7 @@ final class ReadIndexRequest {
     void sendIfNeeded() {
         if (attempt.isDone() || System.nanoTime() - attemptStartNanos > HEDGE_DELAY.toNanos()) {
             attemptStartNanos = System.nanoTime();
-            attempt = peers.requestReadIndex(node.getStatus()).thenAccept(result::complete);
+            attempt = peers.requestReadIndex(node.getStatusForRead()).thenAccept(result::complete);
         }
     }
 
