@@ -59,7 +59,7 @@ public final class Worker implements AutoCloseable {
         List<Path> directories = IntStream.range(0, segmentCount)
                 .mapToObj(index -> config.dataDirectory().resolve("segment-" + index))
                 .toList();
-        BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes());
+        BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes(), memoryBudget);
         blockStore = blocks;
         scrubber = new BlockScrubber(blocks);
         directories.forEach(Worker::deleteSpillFiles);

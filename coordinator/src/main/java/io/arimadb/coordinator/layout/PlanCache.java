@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.common.MemoryBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Futures;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlanCache {
     private static final int BYTES_PER_PLAN = 16 << 10;
     private static final int BYTES_PER_INTERVAL = 64;
-    private static final long MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 32;
+    
     private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
     private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
     private static final int PAGES_PER_BLOCK = 1024;
@@ -38,14 +39,17 @@ public final class PlanCache {
     private static final Duration TIMEOUT_PER_HEDGE_SECOND = Duration.ofSeconds(30);
 
     private final ChunkCluster cluster;
-    private final LoadingCache<Key, Entry> entries = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(MAX_BYTE_COUNT)
-            .<Key, Entry>weigher((_, entry) -> BYTES_PER_PLAN + BYTES_PER_INTERVAL * entry.plan.size())
-            .build(_ -> new Entry());
+    private final LoadingCache<Key, Entry> entries;
+    private final MemoryBudget.Reservation reservation;
 
-    public PlanCache(ChunkCluster cluster) {
+    public PlanCache(ChunkCluster cluster, MemoryBudget budget) {
         this.cluster = cluster;
+        reservation = budget.openReservation("(caches)", "the plans of tables");
+        entries = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(budget.getMaxShareBytes() / 10)
+                .<Key, Entry>weigher((_, entry) -> BYTES_PER_PLAN + BYTES_PER_INTERVAL * entry.plan.size())
+                .build(_ -> new Entry());
     }
 
     /** Returns the intervals of {@link ChunkPlanner} for {@code snapshot}, with at most {@code chunkRows} rows each. */
@@ -74,12 +78,17 @@ public final class PlanCache {
                                 grids -> countKeys(snapshot, queueKey, grids))
                         .updatePlan(entry.plan, changedKeys);
                 entries.put(key, entry);
+ reservePlans();
             }
             entry.snapshot = snapshot;
             return entry.plan;
         } finally {
             update.setFuture(previousUpdate);
         }
+    }
+
+    private synchronized void reservePlans() {
+        reservation.forceResize(entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
     }
 
     private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.layout;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.Memo;
@@ -26,8 +27,8 @@ final class SeriesMemory implements AutoCloseable {
     /** A chunk's entry in the registry, its description and its elements in a sequence. */
     private static final long HELD_BYTES_PER_CHUNK = 3072;
 
-    /** Smaller steps are bounded by the number of running fits, and must not queue behind large ones. */
-    private static final long MIN_RESERVED_BYTES = 1 << 20;
+    /** Smaller steps must not queue behind large ones, so they are charged without waiting. */
+    private static final long MIN_QUEUED_BYTES = 1 << 20;
 
     /** Queued work waits only for work that is running, so this is a safeguard. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
@@ -42,7 +43,12 @@ final class SeriesMemory implements AutoCloseable {
     private final Reservation held;
     private final Map<Object, Memo<Object>> statistics = new ConcurrentHashMap<>();
     private final Semaphore growthLock = new Semaphore(1);
+    private final AtomicLong smallStepBytes = new AtomicLong();
+    /** Keeps the peak of {@link #smallStepBytes}, so that a fit's thousands of steps rarely take the budget's lock. */
+    private final Reservation smallStepPeak;
+
     private long usedBytes;
+    private boolean isClosed;
 
     /**
      * @param cache shares statistics between the searches of identical series
@@ -54,6 +60,7 @@ final class SeriesMemory implements AutoCloseable {
         this.owner = owner;
         this.growthTimeout = growthTimeout;
         held = budget.openReservation(owner + " (series)", "a series with its summaries");
+        smallStepPeak = budget.openReservation("(small steps)", "the small steps of a series");
     }
 
     /**
@@ -98,8 +105,11 @@ final class SeriesMemory implements AutoCloseable {
 
     /** Runs a step. A step inside another is covered by that one's reservation. */
     <T> T callWithMemory(String purpose, long byteCount, Supplier<T> action) {
-        if (byteCount < MIN_RESERVED_BYTES || IN_STEP.isBound()) {
+        if (IN_STEP.isBound()) {
             return action.get();
+        }
+        if (byteCount < MIN_QUEUED_BYTES) {
+            return callSmallStep(byteCount, action);
         }
         try (Reservation _ = budget.reserveBytes(owner + " (passes)", purpose, byteCount, QUEUE_TIMEOUT)) {
             return ScopedValue.where(IN_STEP, true).call(action::get);
@@ -107,9 +117,29 @@ final class SeriesMemory implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        isClosed = true;
         statistics.clear();
         held.close();
+        smallStepPeak.close();
+    }
+
+    private <T> T callSmallStep(long byteCount, Supplier<T> action) {
+        long totalBytes = smallStepBytes.addAndGet(byteCount);
+        try {
+            if (totalBytes > smallStepPeak.getByteCount()) {
+                raiseSmallStepPeak(totalBytes);
+            }
+            return action.get();
+        } finally {
+            smallStepBytes.addAndGet(-byteCount);
+        }
+    }
+
+    private synchronized void raiseSmallStepPeak(long byteCount) {
+        if (!isClosed) {
+            smallStepPeak.forceResize(Math.max(byteCount, smallStepPeak.getByteCount()));
+        }
     }
 
     private void holdBytes(long byteCount) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.common.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -40,7 +41,7 @@ public final class Maintenance implements Catalog.LeaderService {
             Membership membership,
             WorkerDirectory directory,
             BlockPlacement placement,
-            Supplier<List<CoordinatorRow>> coordinators) {
+            Supplier<List<CoordinatorRow>> coordinators, MemoryBudget budget) {
         this.context = new MaintenanceContext(catalog, membership, directory, new Ticker() {
             @Override
             public long read() {
@@ -49,7 +50,7 @@ public final class Maintenance implements Catalog.LeaderService {
         });
         this.placement = placement;
         this.coordinators = coordinators;
-        plans = new PlanCache(context.getChunkCluster());
+        plans = new PlanCache(context.getChunkCluster(), budget);
     }
 
     /** Returns the plans that clustering and searches share. */

@@ -26,6 +26,9 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     /** Rows being written take at most this part of the heap. Sorting and encoding need about three times as much. */
     private static final int HEAP_DIVISOR = 16;
 
+    /** A write frees its buffer's reservation, so it is charged without waiting. */
+    private static final String WRITE_USER = "(writes)";
+
     private static final int MAX_WRITE_BYTES_PER_CORE = 16 << 20;
 
     /** A user's page fetches in flight. More would only queue in the workers' channels, ahead of other users' calls. */
@@ -126,11 +129,17 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     private WrittenBlock writeBlock(BlockId id, RowBatch rows, TableSnapshot table) {
         int keyColumnIndex = table.schema().timeColumnIndex();
-        EncodedBlock block = encoder.call(id.transactionId(), () -> BlockEncoder.encode(id, rows, keyColumnIndex));
+        EncodedBlock block = encoder.call(id.transactionId(), () -> {
+            try (var _ = budget.chargeBytes(WRITE_USER, "encoding a block", 2 * rows.getByteSize())) {
+                return BlockEncoder.encode(id, rows, keyColumnIndex);
+            }
+        });
         KeyRangeSet occupiedKeys =
                 KeyRangeSet.coverKeys(rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
-        WrittenBlock written =
-                client.retryWhileUnavailable(() -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+        WrittenBlock written;
+        try (var _ = budget.chargeBytes(WRITE_USER, "sending a block", block.bytes().length)) {
+            written = client.retryWhileUnavailable(() -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+        }
         registrar.addBlock(table.name(), written);
         return written.toBuilder()
                 .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))

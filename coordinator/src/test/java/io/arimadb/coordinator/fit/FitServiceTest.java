@@ -323,6 +323,20 @@ class FitServiceTest {
         await().atMost(TIMEOUT).until(() -> catalog.read().getOpenTransactions().isEmpty());
     }
 
+    @Test
+    void concurrentBacktestsFinishWithMemoryForOneSeries() {
+        waitForSearch(submitSearch("load", "(1,0,1)"));
+        fixture.appendRows("load", 1000, 1499);
+        Backtest backtest = new Backtest(10, 50, 0.8, 7);
+        var expected = fits.runBacktest(1, backtest, null, _ -> {});
+        source.limitOpenSeries(1);
+
+        assertThat(TaskGroup.mapConcurrently(
+                        Collections.nCopies(8, backtest), options -> fits.runBacktest(1, options, null, _ -> {})))
+                .hasSize(8)
+                .containsOnly(expected);
+    }
+
     private static SearchRequest createRequestWithOptions(long lastKey) {
         FitOptions options = FitOptions.DEFAULT.withIncludeMean(false).withInitialValues(FitOptions.InitialValues.ZERO);
         return new SearchRequest(

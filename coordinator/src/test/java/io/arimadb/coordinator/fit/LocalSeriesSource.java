@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import java.util.concurrent.Semaphore;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.primitives.Longs;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -40,6 +42,7 @@ final class LocalSeriesSource implements SeriesSource {
 
     private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
     private final AtomicInteger openCount = new AtomicInteger();
+    private volatile Semaphore seriesPermits = new Semaphore(Integer.MAX_VALUE);
 
     static LocalSeries createSeries(long rowCount) {
         Random random = new Random(1);
@@ -65,6 +68,11 @@ final class LocalSeriesSource implements SeriesSource {
         blockedTables.add(name);
     }
 
+    /** Makes {@link #open} wait while {@code seriesCount} series are open, as a full memory budget does. */
+    void limitOpenSeries(int seriesCount) {
+        seriesPermits = new Semaphore(seriesCount);
+    }
+
     void unblockTables() {
         blockedTables.clear();
     }
@@ -82,9 +90,13 @@ final class LocalSeriesSource implements SeriesSource {
         if (rowCount == 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "timed out waiting for workers");
         }
+        Semaphore permits = seriesPermits;
+        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, request.waitTimeout())) {
+            throw new ArimadbException(ErrorCode.OUT_OF_MEMORY, "timed out waiting for another series to close");
+        }
         request.phaseListener().accept(SeriesPhase.Step.FITTING);
         return new Series(
-                createSeries(Longs.min(rowCount - 1, 9_999, request.rowOptions().lastKey()) + 1), request, _ -> {});
+                createSeries(Longs.min(rowCount - 1, 9_999, request.rowOptions().lastKey()) + 1), request, _ -> {}, permits::release);
     }
 
     @Override
@@ -94,8 +106,10 @@ final class LocalSeriesSource implements SeriesSource {
         private final LocalSeries rows;
         private final SeriesRequest request;
         private final Consumer<PassReport> listener;
+ private final Runnable closeAction;
 
-        Series(LocalSeries rows, SeriesRequest request, Consumer<PassReport> listener) {
+        Series(LocalSeries rows, SeriesRequest request, Consumer<PassReport> listener, Runnable closeAction) {
+ this.closeAction = closeAction;
             this.rows = rows;
             this.request = request;
             this.listener = listener;
@@ -114,7 +128,7 @@ final class LocalSeriesSource implements SeriesSource {
 
         @Override
         public TableSeries observe(Consumer<PassReport> reportListener) {
-            return new Series(rows, request, reportListener);
+            return new Series(rows, request, reportListener, () -> {});
         }
 
         @Override
@@ -183,6 +197,7 @@ final class LocalSeriesSource implements SeriesSource {
         @Override
         public void close() {
             openCount.decrementAndGet();
+ closeAction.run();
         }
     }
 }

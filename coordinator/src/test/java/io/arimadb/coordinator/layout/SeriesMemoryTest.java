@@ -53,6 +53,18 @@ class SeriesMemoryTest {
     }
 
     @Test
+    void smallStepsAreCountedWithoutWaiting() {
+        SeriesMemory memory = createMemory("ann");
+        try (var _ = budget.chargeBytes("bob", "a test", 180 * MIB)) {
+            long reservedBytes = memory.callWithMemory(
+                    "a step", 1000, () -> memory.callWithMemory("its pass", 500, budget::getReservedBytes));
+            assertThat(reservedBytes).isEqualTo(180 * MIB + 1500);
+        }
+        memory.close();
+        assertThat(memory.callWithMemory("a step of a canceled fit", 1000, budget::getReservedBytes)).isZero();
+    }
+
+    @Test
     void seriesKeepsAStatisticThatTheCacheCannot() {
         SeriesMemory memory = createMemory("ann");
         memory.getStatistic(1, new Key(MIB), () -> 1);

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.common.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -67,7 +68,7 @@ abstract class MaintenanceTestBase {
                 new TableClusterer(
                         context,
                         cluster.placement,
-                        new PlanCache(context.getChunkCluster()),
+                        new PlanCache(context.getChunkCluster(), new MemoryBudget(1L << 30)),
                         new SortedRanges(_ -> Futures.immediateVoidFuture())),
                 1);
         commit(transaction ->
@@ -134,7 +135,7 @@ abstract class MaintenanceTestBase {
     }
 
     List<TableReplication> getHealth() {
-        return new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of)
+        return new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of, new MemoryBudget(1L << 30))
                 .getReplicationHealth();
     }
 

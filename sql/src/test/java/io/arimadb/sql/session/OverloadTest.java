@@ -1,5 +1,8 @@
 package io.arimadb.sql.session;
 
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.Counter;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,18 +28,25 @@ class OverloadTest extends SqlTestBase {
 
     private final EmbeddedCluster cluster = EmbeddedCluster.getShared();
     private final MemoryBudget budget = cluster.getCoordinator().getMemoryBudget();
+    private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     private Connection analyst;
+ private long initialChunkBytes;
 
     @BeforeEach
     void connectAnalyst() throws SQLException {
         analyst = cluster.connectAnalyst(cluster.getPort(), USER);
+ Metrics.addRegistry(metrics);
+ initialChunkBytes = budget.getUserBytes("(chunks)");
     }
 
-    @AfterEach
-    void checkThatAllMemoryIsReleased() throws SQLException {
+    /** Only caches may remain, and of the cached chunks only those of other classes' tables. */
+ @AfterEach void checkThatAllMemoryIsReleased() throws SQLException {
+ Metrics.removeRegistry(metrics);
         analyst.close();
         connection.close();
-        await().atMost(TIMEOUT)
+ try (Connection cleanup = cluster.connect()) { execute(cleanup, "DROP TABLE IF EXISTS t"); }
+ await().atMost(TIMEOUT).until(() -> budget.getUserBytes("(chunks)") <= initialChunkBytes);
+ await().atMost(TIMEOUT)
                 .until(() ->
                         budget.getReservedBytes() == budget.getUserBytes("(caches)") + budget.getUserBytes("(chunks)"));
     }
@@ -158,6 +168,7 @@ class OverloadTest extends SqlTestBase {
     void statementThatIgnoresInterruptsEndsAtItsTimeout() throws SQLException {
         execute("BEGIN; DECLARE c CURSOR FOR SELECT g * 2 FROM generate_series(1, 1000000) g");
         execute(analyst, "SET statement_timeout = '1s'");
+        Counter kills = metrics.counter("arimadb.sql.query.process.kills", "cause", "cancellation");
         // This search is quadratic, and DuckDB checks for an interrupt only after a chunk of 2,048 rows.
         // Their 400 MB stay below the memory limit, which would otherwise race with the timeout.
         assertSqlError(
@@ -165,8 +176,9 @@ class OverloadTest extends SqlTestBase {
                 () -> execute(
                         analyst,
                         "SELECT strpos(repeat('a', 200000) || g, repeat('a', 100000) || 'b') FROM generate_series(1, 2048) g"));
-        execute(analyst, "RESET statement_timeout");
-        assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
+        // Without a kill, the statement would have stopped by itself, and the test would show nothing.
+        await().atMost(TIMEOUT).until(() -> kills.count() == 1);
+        execute(analyst, "RESET statement_timeout"); assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
         assertThat(queryRows("FETCH 5000 FROM c")).hasSize(5000);
     }
 

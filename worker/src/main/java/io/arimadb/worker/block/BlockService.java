@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.storage.BlockId;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.Blocking;
@@ -74,13 +75,17 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
 
     @Override
     public void readBlock(BlockIdMessage request, StreamObserver<BlockData> observer) {
-        RpcCalls.respond(observer, () -> {
-            Block block = store.open(BlockMessages.fromMessage(request));
-            block.verifyPages();
-            return BlockData.newBuilder()
-                    .setData(UnsafeByteOperations.unsafeWrap(block.toByteArray()))
-                    .build();
-        });
+        BlockId id = BlockMessages.fromMessage(request);
+        // The caller holds a reservation on its own worker, so two workers that waited here could deadlock.
+        try (var _ = budget.chargeBytes("(transfers)", "sending a block", store.getByteCount(id))) {
+            RpcCalls.respond(observer, () -> {
+                Block block = store.open(id);
+                block.verifyPages();
+                return BlockData.newBuilder()
+                        .setData(UnsafeByteOperations.unsafeWrap(block.toByteArray()))
+                        .build();
+            });
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.common.MemoryBudget;
 import com.google.common.util.concurrent.Striped;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -31,18 +32,24 @@ public final class BlockStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
     private static final int LOCK_STRIPE_COUNT = 256;
 
+    /** A block's {@link BlockFile}, mapping, path and map entry. */
+    static final long INDEX_BYTES_PER_BLOCK = 640;
+
     private final List<BlockDirectory> directories;
+    private final MemoryBudget.Reservation indexReservation;
+    private final long maxBlockCount;
     private final long diskBudgetBytes;
     private final Map<BlockId, BlockFile> files = new ConcurrentHashMap<>();
     private final Striped<Lock> blockLocks = Striped.lock(LOCK_STRIPE_COUNT);
     private final AtomicLong lostBlockCount = new AtomicLong();
 
     /** Opens the store. A {@code diskBudgetBytes} of 0 leaves the file system as the only limit. */
-    public BlockStore(List<Path> segmentDirectories, long diskBudgetBytes) {
-        this(segmentDirectories, diskBudgetBytes, new MappingPool(MappingPool.DEFAULT_CAPACITY));
+    public BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MemoryBudget budget) { this(segmentDirectories, diskBudgetBytes, budget,  new MappingPool(MappingPool.DEFAULT_CAPACITY));
     }
 
-    BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MappingPool mappings) {
+    BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MemoryBudget budget, MappingPool mappings) {
+        indexReservation = budget.openReservation("(blocks)", "the index of stored blocks");
+        maxBlockCount = budget.getMaxStepBytes() / INDEX_BYTES_PER_BLOCK;
         this.directories = segmentDirectories.stream()
                 .map(path -> new BlockDirectory(path, mappings))
                 .toList();
@@ -54,8 +61,8 @@ public final class BlockStore implements AutoCloseable {
                 }
             }
         } catch (IOException e) {
-            throw toIoFailure("open the block store", e);
-        }
+            throw toIoFailure("open the block store", e); }
+        reserveIndex();
     }
 
     /** Returns a block for reading. Repeated calls are cheap, and the result needs no closing. */
@@ -161,6 +168,7 @@ public final class BlockStore implements AutoCloseable {
     @Override
     public void close() {
         files.values().forEach(BlockFile::unmap);
+        indexReservation.close();
     }
 
     /** Deletions are not synced, so after a power loss two segments can hold the same block. */
@@ -185,8 +193,18 @@ public final class BlockStore implements AutoCloseable {
                     "a worker's disk is full: a block needs %d bytes, and %d bytes of the disk budget of %d are in use"
                             .formatted(byteCount, usedBytes, diskBudgetBytes));
         }
+        if (files.size() >= maxBlockCount) {
+            throw new ArimadbException(
+                    ErrorCode.DISK_FULL,
+                    "a worker has reached its limit of %d blocks, whose index takes a third of its memory budget; add workers, or give them a larger heap"
+                            .formatted(maxBlockCount));
+        }
         return Collections.min(directories, Comparator.comparingLong(BlockDirectory::getUsedBytes))
                 .reserveFile(id, byteCount);
+    }
+
+    private synchronized void reserveIndex() {
+        indexReservation.forceResize(files.size() * INDEX_BYTES_PER_BLOCK);
     }
 
     private void writeFile(BlockFile file, byte[] bytes) throws IOException {
@@ -206,6 +224,7 @@ public final class BlockStore implements AutoCloseable {
             throw e;
         }
         files.put(file.getId(), file);
+        reserveIndex();
         Metrics.counter("arimadb.blocks.written.bytes").increment(bytes.length);
     }
 
@@ -230,7 +249,7 @@ public final class BlockStore implements AutoCloseable {
         if (wasRegistered) {
             file.getDirectory().releaseFile(file);
             file.unmap();
-        }
+ reserveIndex(); }
         return wasRegistered;
     }
 

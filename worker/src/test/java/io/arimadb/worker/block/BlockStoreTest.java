@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.common.MemoryBudget;
 import static io.arimadb.worker.block.TestBlocks.MAPPED_ROW_COUNT;
 import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
 import static io.arimadb.worker.block.TestBlocks.corruptFile;
@@ -38,6 +39,7 @@ class BlockStoreTest {
     Path directory;
 
     private BlockStore store;
+    private MemoryBudget budget = new MemoryBudget(1 << 30);
     private Path blockPath;
 
     @BeforeEach
@@ -97,6 +99,24 @@ class BlockStoreTest {
         store.delete(ID);
         store.write(SMALL_BYTES);
         assertThat(store.listBlocks()).containsExactly(SMALL_ID);
+    }
+
+    @Test
+    void indexIsReservedAndLimitsTheBlockCount() {
+        budget = new MemoryBudget(6 * BlockStore.INDEX_BYTES_PER_BLOCK);
+        store = openStore(0);
+        assertThat(budget.getReservedBytes()).isEqualTo(BlockStore.INDEX_BYTES_PER_BLOCK);
+        store.write(SMALL_BYTES);
+        assertThat(budget.getReservedBytes()).isEqualTo(2 * BlockStore.INDEX_BYTES_PER_BLOCK);
+        byte[] thirdBlock = encodeBlock(new BlockId(99, 0), 10);
+
+        assertFailsWith(ErrorCode.DISK_FULL, () -> store.write(thirdBlock));
+
+        store.delete(ID);
+        assertThat(budget.getReservedBytes()).isEqualTo(BlockStore.INDEX_BYTES_PER_BLOCK);
+        store.write(thirdBlock);
+        store.close();
+        assertThat(budget.getReservedBytes()).isZero();
     }
 
     @Test
@@ -201,7 +221,7 @@ class BlockStoreTest {
     void openBlocksShareALimitedNumberOfMappings() throws IOException {
         Path maps = Path.of("/proc/self/maps");
         assumeTrue(Files.isReadable(maps));
-        store = new BlockStore(List.of(directory.resolve("segment-0")), 0, new MappingPool(3));
+        store = new BlockStore(List.of(directory.resolve("segment-0")), 0, budget, new MappingPool(3));
         List<Block> blocks = new ArrayList<>();
         for (int sequence = 0; sequence < 12; sequence++) {
             BlockId id = new BlockId(7, sequence);
@@ -219,7 +239,7 @@ class BlockStoreTest {
 
     @Test
     void detectsTruncationWhileTheMappingIsEvicted() throws IOException {
-        store = new BlockStore(List.of(directory.resolve("segment-0")), 0, new MappingPool(0));
+        store = new BlockStore(List.of(directory.resolve("segment-0")), 0, budget, new MappingPool(0));
         Block block = store.open(ID);
         Files.write(blockPath, new byte[10]);
 
@@ -233,6 +253,6 @@ class BlockStoreTest {
     }
 
     private BlockStore openStore(long diskBudgetBytes) {
-        return new BlockStore(List.of(directory.resolve("segment-0"), directory.resolve("segment-1")), diskBudgetBytes);
+        return new BlockStore(List.of(directory.resolve("segment-0"), directory.resolve("segment-1")), diskBudgetBytes, budget);
     }
 }

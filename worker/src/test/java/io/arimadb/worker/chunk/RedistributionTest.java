@@ -69,7 +69,7 @@ class RedistributionTest {
         Map<Integer, NodeAddress> addresses = new HashMap<>();
         for (int workerId = 0; workerId < 3; workerId++) {
             Path directory = rootDirectory.resolve("worker-" + workerId);
-            BlockStore blocks = new BlockStore(List.of(directory), 0);
+            BlockStore blocks = new BlockStore(List.of(directory), 0, new MemoryBudget(1 << 30));
             closer.register(blocks::close);
             blocks.write(encodeBlock());
             ChunkStore chunks = new ChunkStore(8 << 20);
