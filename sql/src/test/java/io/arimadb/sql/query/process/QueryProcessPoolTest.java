@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.process;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.sql.engine.QueryProcessMain;
@@ -28,7 +30,8 @@ class QueryProcessPoolTest {
             assertThat(pool.acquireProcess("ann", false).getProcess().hasSocket())
                     .isTrue();
             assertThat(pool.findFault()).isEmpty();
-            assertThat(dataDirectory).isEmptyDirectory();
+            // The lease makes the pool start a spare process, whose library exists until it is loaded.
+ await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> assertThat(dataDirectory).isEmptyDirectory());
         }
     }
 }
