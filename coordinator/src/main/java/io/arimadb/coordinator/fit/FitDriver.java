@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
@@ -144,8 +145,8 @@ final class FitDriver implements AutoCloseable {
                         .withOnGap(options.getOnGap(fit.getFitId()))
                         .resolveFor(fit.getOrder())));
         RunningSearch running = new RunningSearch(entry, search, new ArrayList<>(), new ArrayList<>());
-        fitsBySeries.forEach((seriesKey, fits) -> {
-            FitGroup group = new FitGroup(fits, request.fitOptions(), this::finishFit);
+        Consumer<FitOutcome> outcomeListener = createOutcomeListener(search);
+ fitsBySeries.forEach((seriesKey, fits) -> { FitGroup group = new FitGroup(fits, request.fitOptions(), outcomeListener);
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
                     SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
             running.groups().add(group);
@@ -158,17 +159,23 @@ final class FitDriver implements AutoCloseable {
     private void failSearch(Search search, Throwable cause) {
         LOGGER.error("Cannot start search {}", search.id(), cause);
         ArimadbException failure = RpcCalls.toException(cause);
-        search.getRunningFitIds()
-                .forEach(fitId -> finishFit(FitOutcome.newBuilder()
+        Consumer<FitOutcome> outcomeListener = createOutcomeListener(search);
+ search.getRunningFitIds().forEach(fitId -> outcomeListener.accept(FitOutcome.newBuilder()
                         .setFitId(fitId)
                         .setErrorCode(failure.getCode().name())
                         .setErrorMessage(failure.getMessage())
                         .build()));
     }
 
-    private void finishFit(FitOutcome outcome) {
-        committer.addOutcome(outcome);
-        wakeups.release();
+    private Consumer<FitOutcome> createOutcomeListener(Search search) {
+        AtomicInteger unfinishedCount = new AtomicInteger(search.getRunningFitIds().size());
+        return outcome -> {
+            // Under the lock, so that no outcome is queued after the one that ends the search.
+            synchronized (unfinishedCount) {
+                committer.addOutcome(outcome, unfinishedCount.decrementAndGet() == 0);
+            }
+            wakeups.release();
+        };
     }
 
     private void stopSearchesExcept(Set<Long> unfinishedIds) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import java.util.concurrent.TimeUnit;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -11,15 +12,20 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/** Commits fit outcomes under the driver's epoch. Outcomes that arrive during one commit share the next. */
+/** Commits fit outcomes under the driver's epoch. An outcome waits briefly for the end of its search, whose commit would
+ * otherwise queue behind that of the first fit to finish. */
 final class OutcomeCommitter implements AutoCloseable {
     private static final int TARGET_BATCH_BYTES = 1 << 20;
 
+    private static final Duration MAX_DELAY = Duration.ofMillis(250);
+
     private final Catalog catalog;
     private final long epoch;
-    private final BlockingQueue<FitOutcome> queue = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Entry> queue = new LinkedBlockingQueue<>();
     private final BackgroundLoop loop;
     private volatile boolean closed;
+
+    private record Entry(FitOutcome outcome, boolean endsSearch) {}
 
     OutcomeCommitter(Catalog catalog, long epoch) {
         this.catalog = catalog;
@@ -28,9 +34,7 @@ final class OutcomeCommitter implements AutoCloseable {
     }
 
     /** Ignored after {@link #close}, so that fits which a shutdown interrupts stay running for the next leader. */
-    void addOutcome(FitOutcome outcome) {
-        if (!closed) {
-            queue.add(outcome);
+    void addOutcome(FitOutcome outcome, boolean endsSearch) { if (!closed) { queue.add(new Entry(outcome, endsSearch));
         }
     }
 
@@ -43,10 +47,16 @@ final class OutcomeCommitter implements AutoCloseable {
     private List<FitOutcome> takeBatch() throws InterruptedException {
         List<FitOutcome> batch = new ArrayList<>();
         int byteCount = 0;
-        do {
-            batch.add(queue.take());
-            byteCount += batch.getLast().getSerializedSize();
-        } while (byteCount < TARGET_BATCH_BYTES && !queue.isEmpty());
+        Entry entry = queue.take();
+        long deadlineNanos = System.nanoTime() + MAX_DELAY.toNanos();
+        while (entry != null) {
+            batch.add(entry.outcome);
+            byteCount += entry.outcome.getSerializedSize();
+            if (entry.endsSearch) {
+                deadlineNanos = System.nanoTime();
+            }
+            entry = byteCount < TARGET_BATCH_BYTES ? queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS) : null;
+        }
         return batch;
     }
 
@@ -57,7 +67,7 @@ final class OutcomeCommitter implements AutoCloseable {
                             "arimadb.fits", "status", outcome.getErrorCode().isEmpty() ? "complete" : "failed")
                     .increment());
         } catch (RuntimeException | Error e) {
-            queue.addAll(batch);
+            batch.forEach(outcome -> queue.add(new Entry(outcome, true)));
             throw e;
         }
     }
