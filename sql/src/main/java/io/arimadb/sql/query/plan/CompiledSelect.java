@@ -1,5 +1,10 @@
 package io.arimadb.sql.query.plan;
 
+import com.google.common.primitives.Ints;
+import io.arimadb.sql.type.PgType;
+import io.arimadb.sql.query.duckdb.Scan;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.sql.query.ResultColumn;
@@ -22,10 +27,7 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
         Node table = query.findNode("from_table").orElse(null);
         if (table == null
                 || table.hasValue("column_name_alias")
-                || query.getNode("cte_map").hasValue("map")
-                || !table.hasValue("source_name")
-                || !query.getChildren("cte_map", "select_list", "from_table").isEmpty()
-                || SelectBlock.isGrouped(query)) {
+                || !table.hasValue("source_name") || hasOtherClauses(query)) {
             return Optional.empty();
         }
         String sourceName = table.getText("source_name");
@@ -54,6 +56,32 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
                         .opener()
                         .apply(columnIndexes)
                         .toCursor()));
+    }
+
+    /**
+     * Returns a plan without DuckDB if {@code query} only selects integer literals, as a connection pool's
+     * {@code SELECT 1} does. Such a check then neither waits for a query process nor occupies one.
+     */
+    static Optional<CompiledSelect> findIntegerRow(Node query, List<ResultColumn> columns) {
+        if (query.findNode("from_table").filter(table -> table.hasType("EMPTY")).isEmpty()
+                || hasOtherClauses(query)) {
+            return Optional.empty();
+        }
+        List<@Nullable Object> row = new ArrayList<>();
+        for (Node expression : query.getNodes("select_list")) {
+            Optional<Integer> value = expression.findLiteral("INTEGER").map(Ints::tryParse);
+            if (value.isEmpty() || columns.get(row.size()).type() != PgType.INT4) {
+                return Optional.empty();
+            }
+            row.add(value.get());
+        }
+        return Optional.of(new CompiledSelect(columns, _ -> Scan.ofRows(Stream.of(row)).toCursor()));
+    }
+
+    private static boolean hasOtherClauses(Node select) {
+        return select.getNode("cte_map").hasValue("map")
+                || !select.getChildren("cte_map", "select_list", "from_table").isEmpty()
+                || SelectBlock.isGrouped(select);
     }
 
     private static List<Integer> findColumnIndexes(Node expression, List<ResultColumn> columns) {
