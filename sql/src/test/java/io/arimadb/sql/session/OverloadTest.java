@@ -167,15 +167,16 @@ class OverloadTest extends SqlTestBase {
     @Test
     void statementThatIgnoresInterruptsEndsAtItsTimeout() throws SQLException {
         execute("BEGIN; DECLARE c CURSOR FOR SELECT g * 2 FROM generate_series(1, 1000000) g");
+        // The timeout must not expire while the analyst still waits for a process.
+        assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
         execute(analyst, "SET statement_timeout = '1s'");
         Counter kills = metrics.counter("arimadb.sql.query.process.kills", "cause", "cancellation");
-        // This search is quadratic, and DuckDB checks for an interrupt only after a chunk of 2,048 rows.
-        // Their 400 MB stay below the memory limit, which would otherwise race with the timeout.
+        // Each match takes 1e10 steps in little memory, and DuckDB checks for an interrupt only after all 100 rows.
         assertSqlError(
                 "57014",
                 () -> execute(
                         analyst,
-                        "SELECT strpos(repeat('a', 200000) || g, repeat('a', 100000) || 'b') FROM generate_series(1, 2048) g"));
+                        "SELECT (repeat('a', 200000) || g) LIKE '%' || repeat('a_', 50000) || 'b%' FROM generate_series(1, 100) g"));
         // Without a kill, the statement would have stopped by itself, and the test would show nothing.
         await().atMost(TIMEOUT).until(() -> kills.count() == 1);
         execute(analyst, "RESET statement_timeout"); assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
