@@ -59,10 +59,11 @@ public final class ChunkSequence {
 
     /** Returns the views of the chunks from {@code firstIndex} up to {@code endIndex}, after those that hold their history. */
     List<ChunkView> listViews(int firstIndex, int endIndex, int historyLength) {
-        int historyIndex = findChunkIndex(Math.max(0, firstRowIndexes[firstIndex] - historyLength));
-        return references.subList(historyIndex, endIndex).stream()
-                .map(ChunkReference::view)
-                .toList();
+        return references.subList(findHistoryIndex(firstIndex, historyLength), endIndex).stream().map(ChunkReference::view).toList(); }
+
+    /** Returns the index of the chunk in which the {@code historyLength} rows before chunk {@code index} start. */
+    int findHistoryIndex(int index, int historyLength) {
+        return findChunkIndex(Math.max(0, firstRowIndexes[index] - historyLength));
     }
 
     /** Returns the node of the chunks from {@code firstIndex} up to {@code endIndex}, whose results are known. */

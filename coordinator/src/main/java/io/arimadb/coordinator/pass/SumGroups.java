@@ -2,7 +2,7 @@ package io.arimadb.coordinator.pass;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
+import java.nio.ByteBuffer;
 import com.google.common.hash.Hashing;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.model.series.ChunkTask;
@@ -44,11 +44,21 @@ final class SumGroups {
         this.cache = cache;
         total = new double[valueCount];
         byte[] taskBytes = TaskMessages.toMessage(task).toByteArray();
-        for (int index = 0; index < sequence.getChunks().size(); index++) {
-            Hasher hasher = Hashing.murmur3_128().newHasher().putBytes(taskBytes);
-            sequence.listViews(index, index + 1, task.historyLength())
-                    .forEach(view -> hasher.putInt(view.getSerializedSize()).putBytes(view.toByteArray()));
-            chunkKeys.add(hasher.hash());
+        int chunkCount = sequence.getChunks().size();
+        // A history can span a thousand short chunks, so its hash is a difference of prefix sums of the views' hashes.
+        long[] lowSums = new long[chunkCount + 1];
+        long[] highSums = new long[chunkCount + 1];
+        for (int index = 0; index < chunkCount; index++) {
+            ByteBuffer viewHash = ByteBuffer.wrap(Hashing.murmur3_128().hashBytes(sequence.getReference(index).view().toByteArray()).asBytes());
+            lowSums[index + 1] = lowSums[index] + viewHash.getLong();
+            highSums[index + 1] = highSums[index] + viewHash.getLong();
+            int historyIndex = sequence.findHistoryIndex(index, task.historyLength());
+            chunkKeys.add(Hashing.murmur3_128().newHasher()
+                    .putBytes(taskBytes)
+                    .putBytes(viewHash.array())
+                    .putLong(lowSums[index] - lowSums[historyIndex])
+                    .putLong(highSums[index] - highSums[historyIndex])
+                    .hash());
         }
         addCachedGroups();
     }
