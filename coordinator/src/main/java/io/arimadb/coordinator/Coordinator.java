@@ -59,7 +59,8 @@ public final class Coordinator implements AutoCloseable {
             BlockPlacement placement = new BlockPlacement(catalog, membership, workerDirectory.getScheduler());
             tables = new ReplicatedTables(catalog, blockClient, placement, memoryBudget);
             closeActions.push(tables::close);
-            maintenance = new Maintenance(catalog, membership, workerDirectory, placement, catalog::getCoordinators, memoryBudget);
+            maintenance = new Maintenance(
+                    catalog, membership, workerDirectory, placement, catalog::getCoordinators, memoryBudget);
             catalog.addLeaderService(maintenance);
             ChunkCluster chunkCluster = new ChunkCluster(catalog, membership, new ChunkClient(workerDirectory));
             fits = new CatalogFitService(

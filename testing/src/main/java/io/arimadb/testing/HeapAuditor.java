@@ -1,16 +1,16 @@
 package io.arimadb.testing;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.TreeRangeSet;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import com.google.common.collect.Range;
-import com.google.common.collect.TreeRangeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 

@@ -123,7 +123,8 @@ public final class OverloadBenchmark implements Callable<Integer> {
         try (HeapAuditor auditor = new HeapAuditor(processes)) {
             recordFailures(
                     scenario,
-                    new ScenarioRun(scenario, clients, auditor::getCollectionNanos).runScenario(() -> nodes.forEach(node -> HeapAuditor.measureHeap(node)
+                    new ScenarioRun(scenario, clients, auditor::getCollectionNanos)
+                            .runScenario(() -> nodes.forEach(node -> HeapAuditor.measureHeap(node)
                                     .ifPresent(usage -> System.out.println("  " + node + ": " + usage)))));
             System.out.println("  full collections that the audit forced: " + auditor.getCollectionCount());
             recordFailures(scenario, auditor.getViolations());

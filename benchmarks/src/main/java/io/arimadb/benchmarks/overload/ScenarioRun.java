@@ -8,7 +8,9 @@ import static io.arimadb.benchmarks.overload.OverloadClients.printTimes;
 import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
 import io.arimadb.benchmarks.Tasks;
 import io.arimadb.common.Blocking;
 import java.sql.Connection;
@@ -24,8 +26,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import com.google.common.collect.Range;
-import com.google.common.collect.Lists;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 

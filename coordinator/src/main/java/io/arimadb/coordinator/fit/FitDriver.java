@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -146,7 +146,8 @@ final class FitDriver implements AutoCloseable {
                         .resolveFor(fit.getOrder())));
         RunningSearch running = new RunningSearch(entry, search, new ArrayList<>(), new ArrayList<>());
         Consumer<FitOutcome> outcomeListener = createOutcomeListener(search);
- fitsBySeries.forEach((seriesKey, fits) -> { FitGroup group = new FitGroup(fits, request.fitOptions(), outcomeListener);
+        fitsBySeries.forEach((seriesKey, fits) -> {
+            FitGroup group = new FitGroup(fits, request.fitOptions(), outcomeListener);
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
                     SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
             running.groups().add(group);
@@ -160,7 +161,8 @@ final class FitDriver implements AutoCloseable {
         LOGGER.error("Cannot start search {}", search.id(), cause);
         ArimadbException failure = RpcCalls.toException(cause);
         Consumer<FitOutcome> outcomeListener = createOutcomeListener(search);
- search.getRunningFitIds().forEach(fitId -> outcomeListener.accept(FitOutcome.newBuilder()
+        search.getRunningFitIds()
+                .forEach(fitId -> outcomeListener.accept(FitOutcome.newBuilder()
                         .setFitId(fitId)
                         .setErrorCode(failure.getCode().name())
                         .setErrorMessage(failure.getMessage())
@@ -168,7 +170,8 @@ final class FitDriver implements AutoCloseable {
     }
 
     private Consumer<FitOutcome> createOutcomeListener(Search search) {
-        AtomicInteger unfinishedCount = new AtomicInteger(search.getRunningFitIds().size());
+        AtomicInteger unfinishedCount =
+                new AtomicInteger(search.getRunningFitIds().size());
         return outcome -> {
             // Under the lock, so that no outcome is queued after the one that ends the search.
             synchronized (unfinishedCount) {

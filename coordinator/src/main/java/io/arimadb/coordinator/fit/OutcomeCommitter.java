@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.concurrent.TimeUnit;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /** Commits fit outcomes under the driver's epoch. An outcome waits briefly for the end of its search, whose commit would
  * otherwise queue behind that of the first fit to finish. */
@@ -34,7 +34,9 @@ final class OutcomeCommitter implements AutoCloseable {
     }
 
     /** Ignored after {@link #close}, so that fits which a shutdown interrupts stay running for the next leader. */
-    void addOutcome(FitOutcome outcome, boolean endsSearch) { if (!closed) { queue.add(new Entry(outcome, endsSearch));
+    void addOutcome(FitOutcome outcome, boolean endsSearch) {
+        if (!closed) {
+            queue.add(new Entry(outcome, endsSearch));
         }
     }
 
@@ -55,7 +57,9 @@ final class OutcomeCommitter implements AutoCloseable {
             if (entry.endsSearch) {
                 deadlineNanos = System.nanoTime();
             }
-            entry = byteCount < TARGET_BATCH_BYTES ? queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS) : null;
+            entry = byteCount < TARGET_BATCH_BYTES
+                    ? queue.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    : null;
         }
         return batch;
     }

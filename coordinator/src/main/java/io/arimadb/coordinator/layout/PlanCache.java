@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.common.MemoryBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BlockLayout;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlanCache {
     private static final int BYTES_PER_PLAN = 16 << 10;
     private static final int BYTES_PER_INTERVAL = 64;
-    
+
     private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
     private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
     private static final int PAGES_PER_BLOCK = 1024;
@@ -78,7 +78,7 @@ public final class PlanCache {
                                 grids -> countKeys(snapshot, queueKey, grids))
                         .updatePlan(entry.plan, changedKeys);
                 entries.put(key, entry);
- reservePlans();
+                reservePlans();
             }
             entry.snapshot = snapshot;
             return entry.plan;
@@ -88,7 +88,8 @@ public final class PlanCache {
     }
 
     private synchronized void reservePlans() {
-        reservation.forceResize(entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
+        reservation.forceResize(
+                entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
     }
 
     private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {

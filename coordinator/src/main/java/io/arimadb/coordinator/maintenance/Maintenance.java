@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.common.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -8,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.BackgroundLoop;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -41,7 +41,8 @@ public final class Maintenance implements Catalog.LeaderService {
             Membership membership,
             WorkerDirectory directory,
             BlockPlacement placement,
-            Supplier<List<CoordinatorRow>> coordinators, MemoryBudget budget) {
+            Supplier<List<CoordinatorRow>> coordinators,
+            MemoryBudget budget) {
         this.context = new MaintenanceContext(catalog, membership, directory, new Ticker() {
             @Override
             public long read() {

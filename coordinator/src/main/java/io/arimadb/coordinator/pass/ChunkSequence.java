@@ -59,7 +59,10 @@ public final class ChunkSequence {
 
     /** Returns the views of the chunks from {@code firstIndex} up to {@code endIndex}, after those that hold their history. */
     List<ChunkView> listViews(int firstIndex, int endIndex, int historyLength) {
-        return references.subList(findHistoryIndex(firstIndex, historyLength), endIndex).stream().map(ChunkReference::view).toList(); }
+        return references.subList(findHistoryIndex(firstIndex, historyLength), endIndex).stream()
+                .map(ChunkReference::view)
+                .toList();
+    }
 
     /** Returns the index of the chunk in which the {@code historyLength} rows before chunk {@code index} start. */
     int findHistoryIndex(int index, int historyLength) {

@@ -2,12 +2,12 @@ package io.arimadb.coordinator.pass;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
-import java.nio.ByteBuffer;
 import com.google.common.hash.Hashing;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
 import io.arimadb.rpc.chunk.TaskMessages;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -49,11 +49,14 @@ final class SumGroups {
         long[] lowSums = new long[chunkCount + 1];
         long[] highSums = new long[chunkCount + 1];
         for (int index = 0; index < chunkCount; index++) {
-            ByteBuffer viewHash = ByteBuffer.wrap(Hashing.murmur3_128().hashBytes(sequence.getReference(index).view().toByteArray()).asBytes());
+            ByteBuffer viewHash = ByteBuffer.wrap(Hashing.murmur3_128()
+                    .hashBytes(sequence.getReference(index).view().toByteArray())
+                    .asBytes());
             lowSums[index + 1] = lowSums[index] + viewHash.getLong();
             highSums[index + 1] = highSums[index] + viewHash.getLong();
             int historyIndex = sequence.findHistoryIndex(index, task.historyLength());
-            chunkKeys.add(Hashing.murmur3_128().newHasher()
+            chunkKeys.add(Hashing.murmur3_128()
+                    .newHasher()
                     .putBytes(taskBytes)
                     .putBytes(viewHash.array())
                     .putLong(lowSums[index] - lowSums[historyIndex])

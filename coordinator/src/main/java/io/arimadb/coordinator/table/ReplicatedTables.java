@@ -138,7 +138,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 KeyRangeSet.coverKeys(rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
         WrittenBlock written;
         try (var _ = budget.chargeBytes(WRITE_USER, "sending a block", block.bytes().length)) {
-            written = client.retryWhileUnavailable(() -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+            written = client.retryWhileUnavailable(
+                    () -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
         }
         registrar.addBlock(table.name(), written);
         return written.toBuilder()

@@ -1,8 +1,7 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.concurrent.Semaphore;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -96,7 +96,10 @@ final class LocalSeriesSource implements SeriesSource {
         }
         request.phaseListener().accept(SeriesPhase.Step.FITTING);
         return new Series(
-                createSeries(Longs.min(rowCount - 1, 9_999, request.rowOptions().lastKey()) + 1), request, _ -> {}, permits::release);
+                createSeries(Longs.min(rowCount - 1, 9_999, request.rowOptions().lastKey()) + 1),
+                request,
+                _ -> {},
+                permits::release);
     }
 
     @Override
@@ -106,10 +109,10 @@ final class LocalSeriesSource implements SeriesSource {
         private final LocalSeries rows;
         private final SeriesRequest request;
         private final Consumer<PassReport> listener;
- private final Runnable closeAction;
+        private final Runnable closeAction;
 
         Series(LocalSeries rows, SeriesRequest request, Consumer<PassReport> listener, Runnable closeAction) {
- this.closeAction = closeAction;
+            this.closeAction = closeAction;
             this.rows = rows;
             this.request = request;
             this.listener = listener;
@@ -197,7 +200,7 @@ final class LocalSeriesSource implements SeriesSource {
         @Override
         public void close() {
             openCount.decrementAndGet();
- closeAction.run();
+            closeAction.run();
         }
     }
 }

@@ -61,7 +61,8 @@ class SeriesMemoryTest {
             assertThat(reservedBytes).isEqualTo(180 * MIB + 1500);
         }
         memory.close();
-        assertThat(memory.callWithMemory("a step of a canceled fit", 1000, budget::getReservedBytes)).isZero();
+        assertThat(memory.callWithMemory("a step of a canceled fit", 1000, budget::getReservedBytes))
+                .isZero();
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.common.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -135,7 +135,13 @@ abstract class MaintenanceTestBase {
     }
 
     List<TableReplication> getHealth() {
-        return new Maintenance(cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of, new MemoryBudget(1L << 30))
+        return new Maintenance(
+                        cluster.catalog,
+                        cluster.membership,
+                        context.directory(),
+                        cluster.placement,
+                        List::of,
+                        new MemoryBudget(1L << 30))
                 .getReplicationHealth();
     }
 

@@ -48,6 +48,8 @@ record SimulatedExchange(SimulatedCluster cluster, int workerId) {
                             : request.getTombstones(),
                     BlockMessages.fromMessage(range.getKeys()),
                     false);
+            cluster.loop.check(
+                    rows.size() > 0, "P4", "the plan has %d rows in a range that has none", range.getRowCount());
             checkRowCount(rows, range.getRowCount());
             BlockId blockId = BlockMessages.fromMessage(range.getBlockId());
             response.addBlocks(cluster.createBlock(blockId, rows).addReplicaWorkerIds(workerId));

@@ -37,7 +37,8 @@ final class SimulatedLeader {
         ChunkCluster chunkCluster = new ChunkCluster(cluster.catalog, cluster, new ChunkClient(cluster.directory));
         registry = new ChunkRegistry(cluster.catalog, new MemoryBudget(1L << 30));
         BlockPlacement placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
-        maintenance = new Maintenance(cluster.catalog, cluster, cluster.directory, placement, List::of, new MemoryBudget(1L << 30));
+        maintenance = new Maintenance(
+                cluster.catalog, cluster, cluster.directory, placement, List::of, new MemoryBudget(1L << 30));
         dispatcher = new ChunkDispatcher(chunkCluster, registry, maintenance.getSortedRanges(), treeMergeWorkerCount);
         chunkMaintenance = new ChunkMaintenance(chunkCluster, registry, maintenance.getSortedRanges());
     }

@@ -150,7 +150,8 @@ class QueryExecutionTest extends SqlTestBase {
         assertSqlError("54000", () -> execute("SELECT " + "NOT ".repeat(40_000) + "true"));
         assertSqlError("54000", () -> execute("SELECT 1" + " UNION SELECT 1".repeat(15_000)));
         assertSqlError("54000", () -> execute("SELECT 1 FROM pg_am" + ", pg_am".repeat(20_000)));
-        assertThat(queryRows("SELECT 1 + 1")).containsExactly("2"); }
+        assertThat(queryRows("SELECT 1 + 1")).containsExactly("2");
+    }
 
     @Test
     void integerLiteralsObeyEveryClause() throws SQLException {
@@ -159,7 +160,8 @@ class QueryExecutionTest extends SqlTestBase {
                 .hasSize(1);
         assertThat(queryRows("SELECT 2147483648")).containsExactly("2147483648");
         assertThat(queryRows("SELECT 1 UNION ALL SELECT 1")).containsExactly("1", "1");
-        assertThat(queryRows("SELECT 1 GROUP BY GROUPING SETS ((), ())")).isEqualTo(queryRows("SELECT 1 WHERE true GROUP BY GROUPING SETS ((), ())"));
+        assertThat(queryRows("SELECT 1 GROUP BY GROUPING SETS ((), ())"))
+                .isEqualTo(queryRows("SELECT 1 WHERE true GROUP BY GROUPING SETS ((), ())"));
         for (String clause : List.of("WHERE false", "HAVING false", "LIMIT 0", "OFFSET 1")) {
             assertThat(queryRows("SELECT 1 " + clause)).as(clause).isEmpty();
         }

@@ -1,8 +1,5 @@
 package io.arimadb.sql.session;
 
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.micrometer.core.instrument.Counter;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,9 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -30,23 +30,26 @@ class OverloadTest extends SqlTestBase {
     private final MemoryBudget budget = cluster.getCoordinator().getMemoryBudget();
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     private Connection analyst;
- private long initialChunkBytes;
+    private long initialChunkBytes;
 
     @BeforeEach
     void connectAnalyst() throws SQLException {
         analyst = cluster.connectAnalyst(cluster.getPort(), USER);
- Metrics.addRegistry(metrics);
- initialChunkBytes = budget.getUserBytes("(chunks)");
+        Metrics.addRegistry(metrics);
+        initialChunkBytes = budget.getUserBytes("(chunks)");
     }
 
     /** Only caches may remain, and of the cached chunks only those of other classes' tables. */
- @AfterEach void checkThatAllMemoryIsReleased() throws SQLException {
- Metrics.removeRegistry(metrics);
+    @AfterEach
+    void checkThatAllMemoryIsReleased() throws SQLException {
+        Metrics.removeRegistry(metrics);
         analyst.close();
         connection.close();
- try (Connection cleanup = cluster.connect()) { execute(cleanup, "DROP TABLE IF EXISTS t"); }
- await().atMost(TIMEOUT).until(() -> budget.getUserBytes("(chunks)") <= initialChunkBytes);
- await().atMost(TIMEOUT)
+        try (Connection cleanup = cluster.connect()) {
+            execute(cleanup, "DROP TABLE IF EXISTS t");
+        }
+        await().atMost(TIMEOUT).until(() -> budget.getUserBytes("(chunks)") <= initialChunkBytes);
+        await().atMost(TIMEOUT)
                 .until(() ->
                         budget.getReservedBytes() == budget.getUserBytes("(caches)") + budget.getUserBytes("(chunks)"));
     }
@@ -179,7 +182,8 @@ class OverloadTest extends SqlTestBase {
                         "SELECT (repeat('a', 200000) || g) LIKE '%' || repeat('a_', 50000) || 'b%' FROM generate_series(1, 100) g"));
         // Without a kill, the statement would have stopped by itself, and the test would show nothing.
         await().atMost(TIMEOUT).until(() -> kills.count() == 1);
-        execute(analyst, "RESET statement_timeout"); assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
+        execute(analyst, "RESET statement_timeout");
+        assertThat(queryRows(analyst, "SELECT 1 + 1")).containsExactly("2");
         assertThat(queryRows("FETCH 5000 FROM c")).hasSize(5000);
     }
 

@@ -1,6 +1,5 @@
 package io.arimadb.worker.block;
 
-import io.arimadb.storage.BlockId;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.Blocking;
@@ -26,6 +25,7 @@ import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.VisibleBlock;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.worker.block.generator.BlockGenerator;

@@ -1,9 +1,9 @@
 package io.arimadb.worker.block;
 
-import io.arimadb.common.MemoryBudget;
 import com.google.common.util.concurrent.Striped;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CorruptDataException;
 import io.arimadb.storage.block.Block;
@@ -44,7 +44,8 @@ public final class BlockStore implements AutoCloseable {
     private final AtomicLong lostBlockCount = new AtomicLong();
 
     /** Opens the store. A {@code diskBudgetBytes} of 0 leaves the file system as the only limit. */
-    public BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MemoryBudget budget) { this(segmentDirectories, diskBudgetBytes, budget,  new MappingPool(MappingPool.DEFAULT_CAPACITY));
+    public BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MemoryBudget budget) {
+        this(segmentDirectories, diskBudgetBytes, budget, new MappingPool(MappingPool.DEFAULT_CAPACITY));
     }
 
     BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MemoryBudget budget, MappingPool mappings) {
@@ -61,7 +62,8 @@ public final class BlockStore implements AutoCloseable {
                 }
             }
         } catch (IOException e) {
-            throw toIoFailure("open the block store", e); }
+            throw toIoFailure("open the block store", e);
+        }
         reserveIndex();
     }
 
@@ -249,7 +251,8 @@ public final class BlockStore implements AutoCloseable {
         if (wasRegistered) {
             file.getDirectory().releaseFile(file);
             file.unmap();
- reserveIndex(); }
+            reserveIndex();
+        }
         return wasRegistered;
     }
 

@@ -38,7 +38,8 @@ final class BlockServers implements AutoCloseable {
     }
 
     BlockStore startWorker(Path segmentDirectory, long diskBudgetBytes) {
-        BlockStore store = new BlockStore(List.of(segmentDirectory), diskBudgetBytes, budget); stores.add(store);
+        BlockStore store = new BlockStore(List.of(segmentDirectory), diskBudgetBytes, budget);
+        stores.add(store);
         startServer(new BlockService(store, segmentDirectory::toString, workers, executor, budget));
         return store;
     }

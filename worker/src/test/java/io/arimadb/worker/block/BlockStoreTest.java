@@ -1,6 +1,5 @@
 package io.arimadb.worker.block;
 
-import io.arimadb.common.MemoryBudget;
 import static io.arimadb.worker.block.TestBlocks.MAPPED_ROW_COUNT;
 import static io.arimadb.worker.block.TestBlocks.assertFailsWith;
 import static io.arimadb.worker.block.TestBlocks.corruptFile;
@@ -14,6 +13,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.Block;
 import java.io.IOException;
@@ -253,6 +253,7 @@ class BlockStoreTest {
     }
 
     private BlockStore openStore(long diskBudgetBytes) {
-        return new BlockStore(List.of(directory.resolve("segment-0"), directory.resolve("segment-1")), diskBudgetBytes, budget);
+        return new BlockStore(
+                List.of(directory.resolve("segment-0"), directory.resolve("segment-1")), diskBudgetBytes, budget);
     }
 }

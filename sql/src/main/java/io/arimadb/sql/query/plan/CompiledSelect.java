@@ -1,21 +1,21 @@
 package io.arimadb.sql.query.plan;
 
-import com.google.common.primitives.Ints;
-import io.arimadb.sql.type.PgType;
-import io.arimadb.sql.query.duckdb.Scan;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A query whose tables are all {@link Source}s. */
 record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor> executor) {
@@ -27,7 +27,8 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
         Node table = query.findNode("from_table").orElse(null);
         if (table == null
                 || table.hasValue("column_name_alias")
-                || !table.hasValue("source_name") || hasOtherClauses(query)) {
+                || !table.hasValue("source_name")
+                || hasOtherClauses(query)) {
             return Optional.empty();
         }
         String sourceName = table.getText("source_name");
@@ -63,8 +64,7 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
      * {@code SELECT 1} does. Such a check then neither waits for a query process nor occupies one.
      */
     static Optional<CompiledSelect> findIntegerRow(Node query, List<ResultColumn> columns) {
-        if (query.findNode("from_table").filter(table -> table.hasType("EMPTY")).isEmpty()
-                || hasOtherClauses(query)) {
+        if (query.findNode("from_table").filter(table -> table.hasType("EMPTY")).isEmpty() || hasOtherClauses(query)) {
             return Optional.empty();
         }
         List<@Nullable Object> row = new ArrayList<>();
@@ -75,7 +75,8 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
             }
             row.add(value.get());
         }
-        return Optional.of(new CompiledSelect(columns, _ -> Scan.ofRows(Stream.of(row)).toCursor()));
+        return Optional.of(
+                new CompiledSelect(columns, _ -> Scan.ofRows(Stream.of(row)).toCursor()));
     }
 
     private static boolean hasOtherClauses(Node select) {

@@ -100,7 +100,9 @@ final class Compiler implements Environment {
             QueryTranslator.Translation translation = QueryTranslator.translateStatement(query, this);
             // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
             var _ = describeQuery(translation.sql());
-            return CompiledSelect.findIntegerRow(query, translation.columns()).orElseGet(() -> new CompiledSelect(translation.columns(), execution -> execution.executeSql(translation.sql())));
+            return CompiledSelect.findIntegerRow(query, translation.columns())
+                    .orElseGet(() -> new CompiledSelect(
+                            translation.columns(), execution -> execution.executeSql(translation.sql())));
         });
     }
 

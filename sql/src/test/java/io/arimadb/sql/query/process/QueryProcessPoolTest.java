@@ -1,12 +1,12 @@
 package io.arimadb.sql.query.process;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.arimadb.sql.engine.QueryProcessMain;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,7 +31,8 @@ class QueryProcessPoolTest {
                     .isTrue();
             assertThat(pool.findFault()).isEmpty();
             // The lease makes the pool start a spare process, whose library exists until it is loaded.
- await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> assertThat(dataDirectory).isEmptyDirectory());
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(dataDirectory).isEmptyDirectory());
         }
     }
 }
