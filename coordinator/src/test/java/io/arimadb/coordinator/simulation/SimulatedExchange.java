@@ -51,6 +51,10 @@ record SimulatedExchange(SimulatedCluster cluster, int workerId) {
             cluster.loop.check(
                     rows.size() > 0, "P4", "the plan has %d rows in a range that has none", range.getRowCount());
             checkRowCount(rows, range.getRowCount());
+            if (cluster.countRows(rows) == 0) {
+                // Only a planted fault gets here, and a real worker cannot encode an empty block either.
+                throw new ArimadbException(ErrorCode.INTERNAL_ERROR, "a range to sort has no rows");
+            }
             BlockId blockId = BlockMessages.fromMessage(range.getBlockId());
             response.addBlocks(cluster.createBlock(blockId, rows).addReplicaWorkerIds(workerId));
             cluster.getWorker(workerId)
