@@ -57,4 +57,4 @@ three runs were on different machines, so neither figure is the change's alone. 
 1e9 rows on 10 workers took 245 s cold, against 5 s on 100. Each worker stored 2.3 GB of blocks with about 0.8 GB of page
 cache, and most had read 70 to 220 GB from disk after that search and part of a second: every fault on a mapped block read
 2.5 MB for a slice of kilobytes. With the device's read-ahead at 128 KiB, one run took 46 s. The worker should instead ask
-for exactly the range that a batch needs. That is not built; the deployment guide gives the setting.
+for exactly the range that a batch needs. [exchange.md](exchange.md#exact-reads) has the result of that.
