@@ -91,7 +91,7 @@ Two ways to let both forms share one main loop failed. In ns/row, without a mean
 | Always stored | 0.93 | 0.92 | 1.45, in two loops | 2.47 |
 | Stored with a stride of 0, set at run time | 0.49 | 0.57 | 1.80 | 1.94 |
 
-Splitting the main loop on AVX2 helped only (5,3), from 1.97 to 1.58. `VECTOR_ACCESS_OOB_CHECK=0` changed nothing measurable.
+Splitting the main loop on AVX2 helped only (5,3), from 1.97 to 1.58; [another split](slow-roots.md#each-changes-gain) did better. `VECTOR_ACCESS_OOB_CHECK=0` changed nothing measurable.
 
 The table below is one reference worker's share: 29 chunks of 2^20 rows of spliced load, with twelve orders drawn from
 `(0..5,0..2,0..3)` at their fitted coefficients, in two passes. Eight searches ran once and then again. Times are the
@@ -113,7 +113,7 @@ A root that outlasts a lane took three sweeps: one in the first pass, and two in
 lanes from zero, which makes it independent of the chunk's start state, and the second pass takes its end states from a cache.
 An entry is removed when it is used. This gain was not measured alone.
 
-One pass was not attempted. Longer histories serve roots down to about `1 - r = 1e-3`, but 97% of these searches have an order
+[Moments](slow-roots.md) later replaced most of the first sweep. One pass was not attempted. Longer histories serve roots down to about `1 - r = 1e-3`, but 97% of these searches have an order
 with d = 2 and an MA part, most of which need the second round trip anyway. Sums as a quadratic in the start state cost about
 as much as the state sweep, and no pass would run from the true states.
 
