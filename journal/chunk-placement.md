@@ -51,7 +51,7 @@ build time is an assumption. 100 workers were too slow to simulate in the time a
 | Move for 1.1 (chosen) | 0.251 | 0.01, 0.03 | 0.11, 0.12 | 0.12, 0.13 | 406 |
 | Move for any gain above 2^18 rows | 0.247 | 0.02, 0.03 | 0.17, 0.41 | 0.12, 0.13 | 614 |
 
-Shares by speed gain only 10% in fixed groups, because load cannot leave a group and one of ten groups is slow throughout.
+Shares by speed gain only 10% in fixed groups, because load cannot leave a group, and the slowest group sets the pass.
 With four groupings they gain 25%, which is all that the uneven speeds had cost. **Fixed groups miss the goal when memory has
 no room for second copies**, since two workers must each build half of the lost share. Six large series fill the reference workers that far.
 
@@ -74,6 +74,9 @@ some off, so each cell lists the runs that got that far. All results of a run ha
 | The same, and one worker paused | 1.44 | 0.93, 0.97, 1.17 |
 
 A pause adds 0.25 to 0.33 s instead of 0.5 to 0.7 s. Rebuilding costs about as much as reading spill files from the page cache did.
+
+`bench faults --rows 3e7 --workers 6 --runs 2`, on a loaded machine, added 0.06 to 0.08 s for a paused worker, 0.05 s for a slow one and
+0.05 to 0.07 s for a killed one, to a search of 0.09 s.
 
 ## Hedges that move rows
 
