@@ -83,3 +83,7 @@ A pause adds 0.25 to 0.33 s instead of 0.5 to 0.7 s. Rebuilding costs about as m
 Just after clustering, a sorted block has one replica. On 100 machines that differed by 4 times, the earlier policy fired about 20 hedges
 in a cold search, and each repeated the exchange for its chunks. Such a hedge now waits up to twice as long, and builds are
 compared only with builds. Neither change was timed alone.
+
+Comparing builds had a flaw, which the simulation found. A tiny build had waited 2.9 s for its history, and its time was scaled up by
+the ratio of the sizes, so a stalled worker with a full chunk was not hedged within 10 minutes. The wait no longer counts, and the
+scaled time has an absolute bound.

@@ -85,9 +85,7 @@ final class HedgePolicy {
                 ? UNCOMPARED_DELAY_NANOS + UNCOMPARED_NANOS_PER_ROW * work.rowsPerCore
                 : MINIMUM_DELAY_NANOS + getProcessingDelayNanos(work);
         if (work.includesBuild()) {
-            delayNanos += builds.count == 0
-                    ? TRANSFER_ALLOWANCE_NANOS + work.getMaxBuildNanos()
-                    : SLOWDOWN_FACTOR * builds.estimateNanos((double) work.getMaxBuildNanos());
+            delayNanos += getBuildDelayNanos(work);
         }
         if (completedCount == 0) {
             // Each round of hedges lengthens the delay, which bounds the work wasted on a task that is slow everywhere.
@@ -98,6 +96,15 @@ final class HedgePolicy {
                     * (completedCount == 0 ? WIDESPREAD_DELAY_FACTOR : 1);
         }
         return (long) delayNanos;
+    }
+
+    /** Scaling up the time of a much smaller build would also multiply its fixed costs, so the result is bounded. */
+    private double getBuildDelayNanos(Work work) {
+        double maxDelayNanos =
+                SLOWDOWN_FACTOR * builds.estimateNanos(0) + TRANSFER_ALLOWANCE_NANOS + work.getMaxBuildNanos();
+        return builds.count == 0
+                ? maxDelayNanos
+                : Math.min(maxDelayNanos, SLOWDOWN_FACTOR * builds.estimateNanos((double) work.getMaxBuildNanos()));
     }
 
     private double getProcessingDelayNanos(Work work) {

@@ -181,7 +181,7 @@ final class ScheduledChunkJob implements Job {
                     assignment.indexes().stream().filter(job::isDone).toList();
             if (!isStraggler && !response.getIsCached() && !doneIndexes.isEmpty()) {
                 HedgePolicy.Work doneWork = measureWork(doneIndexes);
-                hedgePolicy.recordCompletion(doneWork, elapsedNanos);
+                hedgePolicy.recordCompletion(doneWork, elapsedNanos - preparationNanos);
                 addSpeedSample(doneWork, elapsedNanos);
             }
         }
