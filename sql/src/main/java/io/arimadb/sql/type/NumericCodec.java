@@ -43,7 +43,7 @@ final class NumericCodec implements Codec {
         if (trimmed.length() <= MAX_DECIMAL_COUNT) {
             BigDecimal value = new BigDecimal(trimmed);
             if (Math.abs((long) value.scale()) <= MAX_DECIMAL_COUNT) {
-                return value;
+                return checkDoubleRange(value, text);
             }
         }
         throw TextValues.createRangeError(PgType.NUMERIC, text);
@@ -111,7 +111,17 @@ final class NumericCodec implements Codec {
             checkArgument(digit < BASE);
             unscaled = unscaled.multiply(BIG_BASE).add(BigInteger.valueOf(digit));
         }
-        return new BigDecimal(unscaled, (digitCount - weight - 1) * DECIMALS_PER_DIGIT)
+        BigDecimal value = new BigDecimal(unscaled, (digitCount - weight - 1) * DECIMALS_PER_DIGIT)
                 .setScale(scale, RoundingMode.DOWN);
+        return checkDoubleRange(value, value.toString());
+    }
+
+    /** A query holds a long numeric as a double, which would silently be infinite or zero. */
+    private static BigDecimal checkDoubleRange(BigDecimal value, String text) {
+        double rounded = value.doubleValue();
+        if (Double.isInfinite(rounded) || (rounded == 0 && value.signum() != 0)) {
+            throw TextValues.createRangeError(PgType.NUMERIC, text);
+        }
+        return value;
     }
 }

@@ -14,7 +14,12 @@ import java.util.regex.Pattern;
 public final class TextValues {
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final int MAX_DIGITS_WITHOUT_OVERFLOW = 18;
+    private static final int LOWER_CASE_BIT = 0x20;
     private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]++");
+
+    /** The forms that PostgreSQL accepts only because the C library's strtod does. */
+    private static final Pattern C_FLOAT =
+            Pattern.compile("(?i)[+-]?(?:0x\\.?\\p{XDigit}[\\p{XDigit}.]*+(?:p[+-]?[0-9]++)?|nan\\(\\w*+\\))");
 
     private TextValues() {}
 
@@ -87,7 +92,7 @@ public final class TextValues {
         }
         // This also keeps Java's type suffixes, as in "1d", from the library parser.
         if (trimmedEnd == start || bytes[trimmedEnd - 1] > '9') {
-            return parseNonFinite(decodeUtf8(bytes, start, end), type);
+            return parseNonDecimal(decodeUtf8(bytes, start, end), type);
         }
         double value;
         try {
@@ -95,7 +100,7 @@ public final class TextValues {
                     ? JavaFloatParser.parseFloat(bytes, start, trimmedEnd - start)
                     : JavaDoubleParser.parseDouble(bytes, start, trimmedEnd - start);
         } catch (NumberFormatException e) {
-            throw createSyntaxError(type, decodeUtf8(bytes, start, end));
+            return parseNonDecimal(decodeUtf8(bytes, start, end), type);
         }
         if (Double.isInfinite(value) || (value == 0 && hasNonZeroSignificand(bytes, start, end))) {
             throw createRangeError(type, decodeUtf8(bytes, start, end));
@@ -104,12 +109,29 @@ public final class TextValues {
     }
 
     private static boolean hasNonZeroSignificand(byte[] bytes, int start, int end) {
-        for (int index = start; index < end && bytes[index] <= '9'; index++) {
-            if (bytes[index] >= '1') {
+        int exponentMarker = 'e';
+        for (int index = start; index < end && (bytes[index] | LOWER_CASE_BIT) != exponentMarker; index++) {
+            if ((bytes[index] | LOWER_CASE_BIT) == 'x') {
+                exponentMarker = 'p';
+            } else if (bytes[index] >= '1') {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Unlike a numeric, a float accepts a signed NaN, which C's printf writes. */
+    private static double parseNonDecimal(String text, PgType type) {
+        String trimmed = text.trim();
+        if (C_FLOAT.matcher(trimmed).matches()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the %s value %s is not supported; write it in decimal digits, or as NaN"
+                            .formatted(type.getSqlName(), quoteForMessage(text)));
+        }
+        return Ascii.equalsIgnoreCase(trimmed, "-nan") || Ascii.equalsIgnoreCase(trimmed, "+nan")
+                ? Double.NaN
+                : parseNonFinite(text, type);
     }
 
     static double parseNonFinite(String text, PgType type) {

@@ -33,6 +33,8 @@ class PgTypeTest {
             FLOAT8       | 4.9e-324                         | 5e-324
             FLOAT8       | -0.0                             | -0
             FLOAT8       | -inf                             | -Infinity
+            FLOAT8       | -nan                             | NaN
+            FLOAT8       | 0x1.8p1                          | 3
             FLOAT4       | 1234567                          | 1.234567e+06
             NUMERIC      | -12345.678900                    | -12345.678900
             NUMERIC      | 1e8                              | 100000000
@@ -78,6 +80,14 @@ class PgTypeTest {
             FLOAT8     | 1,5                 | 22P02
             FLOAT8     | 1e309               | 22003
             FLOAT8     | 1e-400              | 22003
+            FLOAT8     | 0xep-2000           | 22003
+            FLOAT8     | 0x10                | 0A000
+            FLOAT8     | -0x1.f              | 0A000
+            FLOAT8     | nan(1)              | 0A000
+            FLOAT8     | 0xg                 | 22P02
+            NUMERIC    | -nan                | 22P02
+            NUMERIC    | 1e400               | 22003
+            NUMERIC    | -1e-400             | 22003
             FLOAT4     | 1e39                | 22003
             NUMERIC    | 1e999999999         | 22003
             DATE       | 2021-02-29          | 22008
