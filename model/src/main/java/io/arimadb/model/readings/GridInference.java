@@ -25,7 +25,9 @@ final class GridInference {
     /** A time supports a grid if it is within this fraction of a step from a grid time. */
     private static final int TOLERANCE_DIVISOR = 8;
 
+    /** One weekend without rows is an outage. */
     private static final int MIN_WEEK_COUNT = 3;
+
     private static final int MIN_WEEKDAY_COUNT = 4;
 
     /** The units to which a jittering interval is rounded, in microseconds and in plain keys. */
@@ -101,31 +103,28 @@ final class GridInference {
                 .filter(spacing -> canBeMonths(spacing, keyType))
                 .map(spacing -> Math.round((double) spacing / keysPerDay / TimeGrid.DAYS_PER_MONTH))
                 .distinct()
-                .forEach(monthCount -> scores.add(computeScore(createMonthGrid(clock, localKeys, monthCount))));
+                .forEach(monthCount -> findTypicalDays(clock, localKeys)
+                        .forEach(day -> scores.add(computeScore(createMonthGrid(clock, localKeys, monthCount, day)))));
         for (long step :
                 LongStream.of(dominant, roundInterval(median)).distinct().toArray()) {
             long phase = findPhase(localKeys, step);
             // It comes first to win a tie, since the sample's windows need not span a weekend.
-            if (keysPerDay > 0 && keysPerDay % step == 0 && skipsWeekends(clock, localKeys)) {
+            if (keysPerDay > 0 && keysPerDay % step == 0 && countWeekdayWeeks(clock, localKeys) >= MIN_WEEK_COUNT) {
                 scores.add(computeScore(new TimeGrid(Kind.WEEKDAYS, step, phase, keysPerDay, 0, zoneId)));
             }
             scores.add(computeScore(new TimeGrid(Kind.FIXED, step, phase, keysPerDay, 0, zoneId)));
         }
     }
 
-    /** One weekend without rows is an outage, so the times must be spread over several weeks and days of the week. */
-    private static boolean skipsWeekends(TimeGrid clock, long[] localKeys) {
+    /** Returns the number of weeks that have times; 0 if a time is on a weekend, or if they are on few days of the week. */
+    static long countWeekdayWeeks(TimeGrid clock, long[] localKeys) {
         List<LocalDate> dates =
                 Arrays.stream(localKeys).mapToObj(clock::getDate).distinct().toList();
         Set<DayOfWeek> days = dates.stream().map(LocalDate::getDayOfWeek).collect(Collectors.toSet());
-        return !days.contains(DayOfWeek.SATURDAY)
-                && !days.contains(DayOfWeek.SUNDAY)
-                && days.size() >= MIN_WEEKDAY_COUNT
-                && dates.stream()
-                                .map(date -> date.with(DayOfWeek.MONDAY))
-                                .distinct()
-                                .count()
-                        >= MIN_WEEK_COUNT;
+        if (days.contains(DayOfWeek.SATURDAY) || days.contains(DayOfWeek.SUNDAY) || days.size() < MIN_WEEKDAY_COUNT) {
+            return 0;
+        }
+        return dates.stream().map(date -> date.with(DayOfWeek.MONDAY)).distinct().count();
     }
 
     /** Returns the most frequent spacing, or a divisor of it that is at least half as frequent: then it spans a gap. */
@@ -162,10 +161,18 @@ final class GridInference {
         return findMode(Arrays.stream(remainders).map(remainder -> Math.round((double) remainder / unit) % 12 * unit));
     }
 
-    private TimeGrid createMonthGrid(TimeGrid clock, long[] localKeys, long monthCount) {
+    /** Returns the most frequent day of the month, and the median, which is nearer to dates that jitter. */
+    private static LongStream findTypicalDays(TimeGrid clock, long[] localKeys) {
+        long[] days = Arrays.stream(localKeys)
+                .map(key -> clock.getDate(key).getDayOfMonth())
+                .sorted()
+                .toArray();
+        return LongStream.of(findMode(Arrays.stream(days)), days[days.length / 2]).distinct();
+    }
+
+    private TimeGrid createMonthGrid(TimeGrid clock, long[] localKeys, long monthCount, long day) {
         List<LocalDate> dates =
                 Arrays.stream(localKeys).mapToObj(clock::getDate).toList();
-        long day = findMode(dates.stream().mapToLong(LocalDate::getDayOfMonth));
         long dayCount =
                 dates.stream().filter(date -> date.getDayOfMonth() == day).count();
         long endCount = dates.stream()

@@ -84,6 +84,17 @@ public final class ScheduleInference {
                     .ifPresent(localGrid -> candidates.addAll(listCandidates(localGrid, keys, runStartKeys)));
         }
         candidates.addAll(listCandidates(grid, keys, runStartKeys));
+        // One weekend without rows is too little for a grid or a weekly cycle, but not for rows that skip every night too.
+        if (grid.kind() == Kind.FIXED
+                && grid.keysPerDay() > 0
+                && grid.keysPerDay() % grid.step() == 0
+                && GridInference.countWeekdayWeeks(
+                                grid, Arrays.stream(keys).map(grid::toLocalKey).toArray())
+                        > 1) {
+            TimeGrid weekdays =
+                    new TimeGrid(Kind.WEEKDAYS, grid.step(), grid.phase(), grid.keysPerDay(), 0, grid.zoneId());
+            candidates.addAll(listCandidates(weekdays, keys, runStartKeys));
+        }
         return candidates.stream()
                 .min(Comparator.comparingDouble(Candidate::mismatchFraction))
                 .map(Candidate::schedule)

@@ -70,6 +70,18 @@ class ScheduleTest {
     }
 
     @Test
+    void twoWeeksOfOfficeHoursContinueOnMonday() {
+        long[] keys = listKeys("UTC", 60, DAYTIME.and(WEEKDAY));
+        int rowCount = 2 * 5 * 8;
+
+        Schedule schedule = ScheduleInference.inferSchedule(
+                toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMP, OnGap.CONSECUTIVE));
+
+        assertThat(IntStream.rangeClosed(1, rowCount).mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step)).toArray())
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, 2 * rowCount));
+    }
+
+    @Test
     void outagesAndRandomGapsAreNoSchedule() {
         Random random = new Random(2);
         LocalDateTime start = MONDAY.atStartOfDay();

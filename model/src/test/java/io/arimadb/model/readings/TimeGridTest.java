@@ -93,6 +93,20 @@ class TimeGridTest {
     }
 
     @Test
+    void billingDatesAreMonthlyWhenTheirMostFrequentDayIsTheEarliest() {
+        int[] days = {12, 18, 12, 17, 15, 12, 16, 14, 18, 12, 17, 13, 16};
+        long[] keys = IntStream.range(0, 4 * days.length)
+                .mapToLong(i -> START.plusMonths(i).withDayOfMonth(days[i % days.length]).toEpochDay())
+                .toArray();
+
+        SeriesPlan plan = toSeries(keys, KeyType.DATE, OnGap.ERROR).plan();
+
+        assertThat(plan.columns().formatInterval(plan.grid())).isEqualTo("1 month");
+        assertThat(plan.grid().getKeyAfter(keys[keys.length - 1], 1))
+                .isEqualTo(START.plusMonths(keys.length).withDayOfMonth(15).toEpochDay());
+    }
+
+    @Test
     void oneWeekendWithoutRowsIsAGap() {
         SeriesPlan plan = toSeries(listWeekdayKeys(2, 30 * MINUTE), KeyType.TIMESTAMP, OnGap.INTERPOLATE)
                 .plan();
