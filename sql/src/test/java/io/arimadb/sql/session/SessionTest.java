@@ -80,6 +80,7 @@ class SessionTest extends SqlTestBase {
         assertThat(queryRows("SHOW statement_timeout")).containsExactly("0");
         assertSqlError("42704", () -> execute("SET missing = 1"));
         assertSqlError("22023", () -> execute("SET TIME ZONE 'Unknown/Zone'")).hasMessageContaining("Unknown/Zone");
+        assertSqlError("0A000", () -> execute("SET TIME ZONE INTERVAL '+10:00' HOUR TO MINUTE"));
         assertSqlError("22023", () -> execute("SET client_encoding = 'LATIN1'"));
         for (String assignment : List.of("extra_float_digits = 4", "synchronous_commit = x", "xmloption = x")) {
             assertSqlError("22023", () -> execute("SET " + assignment));
