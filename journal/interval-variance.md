@@ -32,6 +32,26 @@ Two faults of the model remain. Origins 48 apart share a time of day, at which a
 its coverage there depends on that time. And a weekly MA term near -0.93 echoes the jump between two feeders for many weeks;
 the echo decays, so past errors exceed future ones and the intervals cover up to 100%.
 
+## Origins in one phase
+
+The table's spread is not sampling error. With the true model of a normal AR(1) series (coefficient 0.94 to 1) and 224 origins, the
+48-step coverage has a standard deviation of 0.5 to 0.8, and all 312 measurements lay within 92.5 to 96.6. But the mean over
+feeders moves with the origins' time of day: it was 91.4 from midnight and 93.9 from rotating origins. So the second design
+measures steps past 16 only from the origins in the current phase of the shortest season, if the window has 16 of them.
+
+A cell has the range and the number of feeders within 92 to 98, of 52 (seeds 1 to 4), for 48 steps from midnight.
+
+| Order | All origins | Origins in phase | Outcome |
+|---|---|---|---|
+| (2,0,1)(0,1,1)[48] | 88.6 to 94.8, 16 | 94.5 to 97.4, 52 | Chosen |
+| (1,1,1)(0,1,1)[48] | | 94.2 to 97.8, 52 | |
+| (2,0,1)(1,0,1)[48](0,1,1)[336] | 93.9 to 99.4, 40 | 95.0 to 99.4, 36 | The echo of the jump remains |
+| (2,1,2) | 92.7 to 98.8, 49 | 94.3 to 98.1, 51 | A prototype, for all steps, that was given the period. A plain order has none |
+| (2,0,1) | 95.8 to 100, 4 | 96.7 to 99.9, 13 | The same prototype. A blend of 30% of all origins was worse: 1 |
+
+A plain order's error at a fixed time of day is mostly bias, so 1.96 times its root mean square covers too much. Empirical
+quantiles might correct that, but a fit would have to store them for every `level`. They were not tried.
+
 ## The test
 
 Where the variance is constant, the pooled one is more precise and equals R's, so the recent one must differ significantly.

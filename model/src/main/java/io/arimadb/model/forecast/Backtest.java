@@ -22,7 +22,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
     /** How far the naive forecast looks back for a reading that stands in for a missing one. */
     private static final int NAIVE_HISTORY_SEASONS = 4;
 
-    /** The variance is estimated again at the first origin after this many residuals, or more in a long backtest. */
+    /** A backtest of few steps estimates the variance again after this many residuals, or more if it is long. */
     private static final int MIN_VARIANCE_UPDATE_INTERVAL = 32;
 
     private static final long VARIANCE_OPERATION_COUNT = 1L << 31;
@@ -49,7 +49,8 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         int testedCount = originCount * stepCount;
         filter.limitWork(GapResiduals.OPERATION_COUNT, testedCount);
         long updateInterval = Math.max(
-                MIN_VARIANCE_UPDATE_INTERVAL,
+                // The variance of later steps depends on the origin's phase.
+                stepCount > ResidualWindow.MAX_TESTED_STEP ? 1 : MIN_VARIANCE_UPDATE_INTERVAL,
                 testedCount * residuals.estimateOperationCount(stepCount) / VARIANCE_OPERATION_COUNT);
         NaiveForecast naive = new NaiveForecast(period);
         naive.consumeValues(RecentReadings.read(series, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
@@ -65,7 +66,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
             for (int origin = 0; origin < values.length; origin += stepCount) {
                 double[] actual = Arrays.copyOfRange(values, origin, origin + stepCount);
                 if (varianceMode == VarianceMode.RECENT && residuals.getResidualCount() >= nextUpdateCount) {
-                    recentVariance = residuals.estimateVariance(stepCount);
+                    recentVariance = residuals.estimateVariance(stepCount, updateInterval <= stepCount);
                     nextUpdateCount = residuals.getResidualCount() + updateInterval;
                 }
                 recentOriginCount += recentVariance.isPooled() ? 0 : 1;

@@ -3,11 +3,12 @@ package io.arimadb.model.forecast;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.FittedModel;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The latest residuals of a model, from which it estimates the {@link RecentVariance}. Of several nested windows it takes
  * the longest, and then each shorter one whose mean square differs significantly from that of the one taken before. The
- * residuals in that window give the errors of the forecasts from all its origins. See journal/interval-variance.md.
+ * residuals in that window give the errors of the forecasts from its origins. See journal/interval-variance.md.
  */
 final class ResidualWindow {
     /** The shortest window is rounded up to whole seasons, because the variance of load depends on the time of day. */
@@ -20,7 +21,10 @@ final class ResidualWindow {
     private static final int MIN_DISJOINT_ORIGIN_COUNT = 4;
 
     /** The errors of the steps up to this one are tested against the pooled variance. */
-    private static final int MAX_TESTED_STEP = 16;
+    static final int MAX_TESTED_STEP = 16;
+
+    /** Later steps use only the origins in the current phase of the shortest season, if the window has this many seasons. */
+    private static final int MIN_SEASON_COUNT = 16;
 
     /** In standard errors of the logarithm of a mean square. */
     private static final double CRITICAL_VALUE = 3.5;
@@ -34,12 +38,19 @@ final class ResidualWindow {
     /** A ring buffer of residuals, in units of {@link #pooledDeviation}. */
     private final double[] residuals;
 
+    /** For each of {@link #residuals}, its phase in the shortest season. */
+    private final int[] phases;
+
+    private final int period;
+    private int nextPhase;
     private long residualCount;
 
     ResidualWindow(FittedModel model) {
         pooledDeviation = Math.sqrt(model.getResidualVariance());
         minLength = getMinLength(model);
         residuals = new double[getCapacity(model)];
+        phases = new int[residuals.length];
+        period = model.order().isSeasonal() ? model.order().factors().get(1).period() : 1;
         impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
     }
 
@@ -49,11 +60,14 @@ final class ResidualWindow {
         return minLength * Math.max(1, Integer.highestOneBit(MAX_DOUBLED_LENGTH / minLength));
     }
 
-    /** Ignores NaN, which is the residual of a missing reading. */
+    /** NaN, which is the residual of a missing reading, only advances the phase. */
     void addResidual(double residual) {
         if (!Double.isNaN(residual)) {
-            residuals[(int) (residualCount++ % residuals.length)] = residual / pooledDeviation;
+            int index = (int) (residualCount++ % residuals.length);
+            residuals[index] = residual / pooledDeviation;
+            phases[index] = nextPhase;
         }
+        nextPhase = nextPhase + 1 == period ? 0 : nextPhase + 1;
     }
 
     long getResidualCount() {
@@ -67,7 +81,13 @@ final class ResidualWindow {
 
     /** The ratios of the first {@code stepCount} steps do not depend on {@code stepCount}. */
     RecentVariance estimateVariance(int stepCount) {
+        return estimateVariance(stepCount, true);
+    }
+
+    /** @param matchesPhase false if the result also serves origins in other phases of the season */
+    RecentVariance estimateVariance(int stepCount, boolean matchesPhase) {
         double[] window = chooseWindow();
+        int[] matchingOrigins = matchesPhase ? findMatchingOrigins(window.length) : new int[0];
         ImmutableDoubleArray.Builder ratios = ImmutableDoubleArray.builder();
         boolean isSignificant = false;
         // Element i is the error of the forecast of reading i at the current step.
@@ -78,20 +98,37 @@ final class ResidualWindow {
             int firstStep = RecentVariance.getLastStep(bin - 1) + 1;
             int lastStep = RecentVariance.getLastStep(bin);
             double[] sums = new double[window.length];
+            double matchingSum = 0;
+            int matchingCount = 0;
             for (int step = firstStep; step <= lastStep; step++) {
                 double response = impulseResponse[step - 1];
                 modelVariance += response * response;
                 System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
                 addStep(errors, sums, lagged, step - 1, response, 1 / (modelVariance * (lastStep - firstStep + 1)));
+                for (int i = 0; i < matchingOrigins.length && matchingOrigins[i] + step <= errors.length; i++) {
+                    double error = errors[matchingOrigins[i] + step - 1];
+                    matchingSum += error * error / modelVariance;
+                    matchingCount++;
+                }
             }
             double[] squares = Arrays.copyOfRange(sums, lastStep - 1, sums.length);
-            ratios.add(computeMean(squares, 0, squares.length));
+            ratios.add(firstStep > MAX_TESTED_STEP && matchingSum > 0 ? matchingSum / matchingCount : computeMean(squares, 0, squares.length));
             isSignificant |= lastStep <= MAX_TESTED_STEP && differsSignificantly(squares, lastStep, 1);
             if (lastStep >= MAX_TESTED_STEP && (!isSignificant || firstStep >= stepCount)) {
                 break;
             }
         }
         return isSignificant ? new RecentVariance(ratios.build(), window.length) : RecentVariance.POOLED;
+    }
+
+    /** Returns the indexes in the window of the residuals that have the phase of the next one; none if they are too few. */
+    private int[] findMatchingOrigins(int windowLength) {
+        if (period == 1 || windowLength / period < MIN_SEASON_COUNT) {
+            return new int[0];
+        }
+        return IntStream.range(0, windowLength)
+                .filter(index -> phases[(int) ((residualCount - windowLength + index) % phases.length)] == nextPhase)
+                .toArray();
     }
 
     /** Extends each error by one step, and adds its weighted square. Equal indexes let the compiler vectorize the loop. */

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecentVarianceTest {
     private static final int FEEDER_ROW_COUNT = 26 * 336;
@@ -68,6 +69,29 @@ class RecentVarianceTest {
             }
             assertThat(computeForecastCoverage(model, values, firstRow, firstRow + testedCount))
                     .as("forecasts on feeder %d", feederIndex)
+                    .isBetween(0.92, 0.98);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.02})
+    void intervalsCoverEachFeederFromMidnightOrigins(double missingFraction) {
+        double[] values = LongStream.rangeClosed(1, 10)
+                .mapToObj(RecentVarianceTest::generateFeeder)
+                .flatMapToDouble(Arrays::stream)
+                .toArray();
+        FittedModel model = fitSequential(values, "(2,0,1)(0,1,1)[48]");
+        int settlingRowCount = 63 * 48;
+        Random random = new Random(1);
+        // The reading before each midnight remains, since a backtest starts after a reading.
+        Arrays.setAll(values, row -> row > 0 && row % 48 != 47 && random.nextDouble() < missingFraction ? Double.NaN : values[row]);
+        TimedSeries series = toTimedSeries(values, 3);
+        Backtest backtest = new Backtest(48, (FEEDER_ROW_COUNT - settlingRowCount) / 48, 0.95, 0);
+
+        for (int firstRow = settlingRowCount; firstRow < values.length; firstRow += FEEDER_ROW_COUNT) {
+            long readingCount = Arrays.stream(values, 0, firstRow).filter(Double::isFinite).count();
+            assertThat(backtest.run(model, series, readingCount, VarianceMode.RECENT).coverage())
+                    .as("from row %d", firstRow)
                     .isBetween(0.92, 0.98);
         }
     }
