@@ -87,5 +87,21 @@ in ns a row: the grid scan fell from 8.2 to 1.2, the selection from 2.8 to 0.5, 
 - 100,000 rows of merged feeders were off by 2.6 to 4.3 with runs or every tenth missing, and a hole lowered the variance by 13%.
   A few jumps between feeders dominate that sum of squares, and a gap can hide one.
 - The double seasonal model of vic_elec had a variance ratio of 1.05 with a hole of three weeks, and 1.12 with half missing.
-- On all of vic_elec, (2,1,1) with runs of 900 had very different coefficients at an unchanged variance, probably those of
-  another local minimum.
+
+## Bias or noise
+
+The figures for feeders came from three seeds, and a few jumps decide each. With 300 seeds of 100,000 rows they are noise. A cell
+is the largest mean coefficient error, in standard errors, and the variance ratio, each with its own standard error.
+
+| Feeders, missing | Error | Variance ratio |
+|---|---|---|
+| (2,1,1), 1% | 0.0 ± 0.1 | 1.000 ± 0.001 |
+| (3,1,0), 10% | 0.6 ± 0.7 | 1.006 ± 0.004 |
+| (2,1,1), 10%, without 11 seeds | 0.6 ± 0.5 | 1.008 ± 0.004 |
+| (2,1,1), 10% in runs of 48, and of 900 | 0.8 ± 0.4, 0.4 ± 0.5 | 1.001 ± 0.004 |
+| (2,1,1), a hole of 10%, without 2 seeds | 0.8 ± 0.1 | 1.008 ± 0.008 |
+
+The omitted seeds change to another local minimum, over 100 standard errors away; with them the two means are 61 and 5. Load has
+two minima at (2,1,1). On all of vic_elec their variances are 9,065.5 and 9,076.4, and 10 of 48 patterns of runs of 900 reverse
+that order; the other 38 are off by 0.1. R's exact likelihood, with NA in a hole of 10%, also preferred the other minimum for one of
+six holes. In all 21 cases that I examined, the fit had a lower sum of squares on its rows than the complete series' coefficients.
