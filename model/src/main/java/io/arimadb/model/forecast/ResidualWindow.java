@@ -112,7 +112,10 @@ final class ResidualWindow {
                 }
             }
             double[] squares = Arrays.copyOfRange(sums, lastStep - 1, sums.length);
-            ratios.add(firstStep > MAX_TESTED_STEP && matchingSum > 0 ? matchingSum / matchingCount : computeMean(squares, 0, squares.length));
+            ratios.add(
+                    firstStep > MAX_TESTED_STEP && matchingSum > 0
+                            ? matchingSum / matchingCount
+                            : computeMean(squares, 0, squares.length));
             isSignificant |= lastStep <= MAX_TESTED_STEP && differsSignificantly(squares, lastStep, 1);
             if (lastStep >= MAX_TESTED_STEP && (!isSignificant || firstStep >= stepCount)) {
                 break;

@@ -124,7 +124,10 @@ final class GridInference {
         if (days.contains(DayOfWeek.SATURDAY) || days.contains(DayOfWeek.SUNDAY) || days.size() < MIN_WEEKDAY_COUNT) {
             return 0;
         }
-        return dates.stream().map(date -> date.with(DayOfWeek.MONDAY)).distinct().count();
+        return dates.stream()
+                .map(date -> date.with(DayOfWeek.MONDAY))
+                .distinct()
+                .count();
     }
 
     /** Returns the most frequent spacing, or a divisor of it that is at least half as frequent: then it spans a gap. */
@@ -167,7 +170,8 @@ final class GridInference {
                 .map(key -> clock.getDate(key).getDayOfMonth())
                 .sorted()
                 .toArray();
-        return LongStream.of(findMode(Arrays.stream(days)), days[days.length / 2]).distinct();
+        return LongStream.of(findMode(Arrays.stream(days)), days[days.length / 2])
+                .distinct();
     }
 
     private TimeGrid createMonthGrid(TimeGrid clock, long[] localKeys, long monthCount, long day) {

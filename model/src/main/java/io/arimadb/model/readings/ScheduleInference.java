@@ -84,7 +84,8 @@ public final class ScheduleInference {
                     .ifPresent(localGrid -> candidates.addAll(listCandidates(localGrid, keys, runStartKeys)));
         }
         candidates.addAll(listCandidates(grid, keys, runStartKeys));
-        // One weekend without rows is too little for a grid or a weekly cycle, but not for rows that skip every night too.
+        // One weekend without rows is too little for a grid or a weekly cycle, but not for rows that skip every night
+        // too.
         if (grid.kind() == Kind.FIXED
                 && grid.keysPerDay() > 0
                 && grid.keysPerDay() % grid.step() == 0

@@ -84,13 +84,17 @@ class RecentVarianceTest {
         int settlingRowCount = 63 * 48;
         Random random = new Random(1);
         // The reading before each midnight remains, since a backtest starts after a reading.
-        Arrays.setAll(values, row -> row > 0 && row % 48 != 47 && random.nextDouble() < missingFraction ? Double.NaN : values[row]);
+        Arrays.setAll(
+                values,
+                row -> row > 0 && row % 48 != 47 && random.nextDouble() < missingFraction ? Double.NaN : values[row]);
         TimedSeries series = toTimedSeries(values, 3);
         Backtest backtest = new Backtest(48, (FEEDER_ROW_COUNT - settlingRowCount) / 48, 0.95, 0);
 
         for (int firstRow = settlingRowCount; firstRow < values.length; firstRow += FEEDER_ROW_COUNT) {
-            long readingCount = Arrays.stream(values, 0, firstRow).filter(Double::isFinite).count();
-            assertThat(backtest.run(model, series, readingCount, VarianceMode.RECENT).coverage())
+            long readingCount =
+                    Arrays.stream(values, 0, firstRow).filter(Double::isFinite).count();
+            assertThat(backtest.run(model, series, readingCount, VarianceMode.RECENT)
+                            .coverage())
                     .as("from row %d", firstRow)
                     .isBetween(0.92, 0.98);
         }

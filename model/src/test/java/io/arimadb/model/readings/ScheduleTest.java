@@ -77,7 +77,9 @@ class ScheduleTest {
         Schedule schedule = ScheduleInference.inferSchedule(
                 toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMP, OnGap.CONSECUTIVE));
 
-        assertThat(IntStream.rangeClosed(1, rowCount).mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step)).toArray())
+        assertThat(IntStream.rangeClosed(1, rowCount)
+                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
                 .isEqualTo(Arrays.copyOfRange(keys, rowCount, 2 * rowCount));
     }
 

@@ -96,7 +96,9 @@ class TimeGridTest {
     void billingDatesAreMonthlyWhenTheirMostFrequentDayIsTheEarliest() {
         int[] days = {12, 18, 12, 17, 15, 12, 16, 14, 18, 12, 17, 13, 16};
         long[] keys = IntStream.range(0, 4 * days.length)
-                .mapToLong(i -> START.plusMonths(i).withDayOfMonth(days[i % days.length]).toEpochDay())
+                .mapToLong(i -> START.plusMonths(i)
+                        .withDayOfMonth(days[i % days.length])
+                        .toEpochDay())
                 .toArray();
 
         SeriesPlan plan = toSeries(keys, KeyType.DATE, OnGap.ERROR).plan();

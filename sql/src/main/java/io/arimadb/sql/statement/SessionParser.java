@@ -90,7 +90,8 @@ final class SessionParser {
             return new SetSetting(name, null, local);
         }
         if (name.equals("timezone") && cursor.isAtAnyWord("interval")) {
-            throw TokenCursor.createUnsupportedError("an interval as the time zone", "write a number of hours, such as 10");
+            throw TokenCursor.createUnsupportedError(
+                    "an interval as the time zone", "write a number of hours, such as 10");
         }
         List<String> values = cursor.readList(cursor::readOptionValue);
         if (name.equals("search_path")) {
