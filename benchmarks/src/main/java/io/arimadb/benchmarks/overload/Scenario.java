@@ -53,7 +53,7 @@ enum Scenario {
     /** With {@code --workers 1}, one worker's results exceed a message. */
     SEASONAL_SEARCHES(new Load(1, _ -> runSearches("overload_load", 3, "(0..3,0,0..3)(0..1,0,1)[48](0,1,1)[336]"))
             .withChunkRows(8192)),
-    /** The chunks are shorter than the state. */
+    /** The chunks are shorter than the state, and so many that the summary is refused. */
     SHORT_CHUNKS(new Load(1, _ -> runSearches("overload_load", 1, "(1,0,1)(0,1,1)[336]")).withChunkRows(200)),
     /** Each of six tables has 125,000 chunks, which is near the limit for one series. */
     MANY_CHUNKS(new Load(

@@ -10,7 +10,9 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.pass.PartialSumJob.PartialSum;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.series.Reduction;
@@ -46,6 +48,9 @@ public final class ReducedPass {
 
     private static final int MIN_GROUP_CHUNK_COUNT = 128;
 
+    /** Each chunk reads all chunks of its history. Past this total, a pass takes many minutes of a worker's cores. */
+    private static final long MAX_HISTORY_READ_COUNT = 30_000_000;
+
     private final PassRunner runner;
     private final PassTask task;
     private final Scheduler scheduler;
@@ -65,7 +70,22 @@ public final class ReducedPass {
 
     /** {@code cache} keeps the groups' sums for later versions of the series. Canceling the future cancels the pass. */
     public static ListenableFuture<PassResult> startPass(PassRunner runner, PassTask task, BudgetedCache cache) {
+        checkHistoryReads(
+                runner.sequence().getRowCount(),
+                runner.sequence().getChunks().size(),
+                task.task().historyLength());
         return new ReducedPass(runner, task, cache).startRound(0);
+    }
+
+    /** Refuses a long series whose chunks are much shorter than {@code historyLength}. */
+    static void checkHistoryReads(long rowCount, int chunkCount, int historyLength) {
+        long readCount = (long) ((double) chunkCount * chunkCount * Math.min(historyLength, rowCount) / rowCount);
+        if (readCount > MAX_HISTORY_READ_COUNT) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "this order needs %d reads of earlier chunks, and the limit is %d; use a cluster with a --chunk-rows well above %d, or a shorter time range"
+                            .formatted(readCount, MAX_HISTORY_READ_COUNT, rowCount / chunkCount));
+        }
     }
 
     private ListenableFuture<PassResult> startRound(int roundIndex) {
