@@ -55,3 +55,4 @@ searches fell in the first seconds, during the layout.
 `bench overload --workers 2` with 4 GB heaps on eight cores, one run of each scenario. The other user's slowest search took 4.7 s beside
 343 cursors, against a goal of 1 s; its median was 31 ms, and the cause was not found. It took 1.0 s beside short chunks, and at most
 0.53 s in the other scenarios. The seasonal searches were stopped, unfinished, after about three minutes; on 32 loaded cores they took 3 to 4.
+[memory-budget.md](memory-budget.md#all-scenarios-on-an-idle-machine) has later runs of every scenario.

@@ -78,12 +78,16 @@ upper bound, and forces full collections only when it is over the limit. They pa
 the other user's times below include.
 
 With 85 forecast cursors open, 633 MiB were live and 648 reserved. An idle coordinator has 22 to 47 MiB outside the budget. A worker
-has 165 MiB, most of it presumably the 128 MiB pool of `BufferLease`, and reached 352 MiB after several sorts. That is under
-the limit of 512 MiB, but it is not reserved.
+has 165 MiB, most of it presumably the 128 MiB pool of `BufferLease`, and reached 352 MiB after several sorts. Those buffers
+are now in the budget, and an idle worker has about 22 MiB outside it.
 
-`MANY_CHUNKS` shows an open hole. We stopped it unfinished after seven minutes on a loaded machine, with both processes running.
+`MANY_CHUNKS` showed another hole. We stopped it unfinished after seven minutes on a loaded machine, with both processes running.
 The coordinator had 544 MiB live and 680 reserved. The worker had 814 MiB live and 282 reserved, which is over the limit. It stored
-565,746 blocks, as clustering writes one for each chunk, and a block's entry in `BlockStore` is not reserved.
+565,746 blocks, as clustering writes one for each chunk, and a block's entry in `BlockStore` was not reserved.
+Such tables are no longer clustered. Each entry is now charged 640 bytes, an estimate from these figures, and the count is limited.
+
+Blocks being encoded or sent, cached plans and steps under 1 MiB are charged without waiting, because each either frees a
+reservation or runs for a caller that holds one. A series charges only the peak of its small steps, to stay off the budget's lock.
 
 ### One user's threads
 
@@ -106,13 +110,9 @@ with a load of 6 to 80, so the load explains more of the differences than the ch
 | `WIDE_INSERTS` | 1.0 s, 5.0 s | 19 s (load 80), 2.8 s | 1.1 s |
 | `CURSORS` | 0.7 s, 2.4 s | 4.4 s (load 80), 2.3 s | 1.8 s |
 
-These three still miss 1 s. In a last recording of `CURSORS` (2.0 s), the waits outside the heavy user's own queues were for the
-Raft log, whose last entry every catalog read asks for: 637 waits of over 0.2 s, and one of 1.05 s for an append. Sharing one read
-index among concurrent reads is untried.
-
-The other scenarios that were run met it: `FORECAST_CURSORS` 0.69 s, `INSERTS` 0.56, `IDLE_CURSORS` 0.43,
-`BACKTESTS` 0.35, `WORKER_LOAD` 0.32, `TRANSACTIONS` 0.30, `GAP_FORECASTS` 0.30, `GAP_DIAGNOSTICS` 0.23, `MANY_TABLES` 0.23,
-`OPEN_LOADS` 0.21, `DISCONNECTIONS` 0.09 and `CLEANED_DIRECTORY` 0.06.
+A last recording of `CURSORS` (2.0 s) had 637 waits of over 0.2 s for the Raft log's fair lock, and one of 1.05 s for an append.
+Every catalog read took that lock for the log's last entry, which it does not use, and now takes none. So sharing one read index
+among concurrent reads was not built: it would add up to a round trip to each, and the next recording had no such wait.
 
 ### Disconnections and the temporary directory
 
@@ -123,3 +123,40 @@ A query process's socket stays in the temporary directory, because a socket's pa
 directory's is not. Loopback TCP would need no file, but would need authentication. DuckDB's library could always come from the data
 directory, but that would break installations whose data volume is `noexec` or full. So it is the second choice, after a failed
 start. On a real `noexec` mount the first query took 2.5 s, and the first after a cleanup 2.1 s, both on a loaded machine.
+
+## All scenarios on an idle machine
+
+One worker and 2 GiB heaps; the cluster and the benchmark's clients shared 8 cores, and other runs shared the disk. The figures are
+the other user's slowest search in seconds, one for each run, less the time in which the audit forced collections.
+
+| Scenario | Outcome | One coordinator | Three |
+|---|---|---|---|
+| `CURSORS` | Finishes in 8 to 18 s | 0.87, **1.24** (1.23 with the log's lock) | **4.08**, **1.08** (2.81 with the lock) |
+| `TRANSACTIONS` | Finishes in 22 to 41 s | 0.62, 0.39 | **1.73** |
+| `FORECASTS` | Finishes in 7 to 10 s | 0.92, 0.47 (2.12 with the lock) | 0.42 |
+| `WIDE_INSERTS` | Finishes in 26 to 38 s | 0.59, 0.41 (0.76 with the lock) | 0.51 |
+| `FORECAST_CURSORS` | 85 open, and 75 are refused | 0.85 | 0.42 |
+| `MANY_CHUNKS` | Finishes in 89 to 106 s | 0.48, 0.57 | |
+| `SEASONAL_SEARCHES`, 4 GiB and 14 cores | Finishes in 121 s | 0.87 | |
+| `SHORT_CHUNKS`, 4 GiB | Is refused after 24 s, its table's generation included | 0.49 | |
+| The other 15 | Finish, time out or are refused | At most 0.31 | At most 0.31 |
+
+The figures with the lock include forced collections, so they overstate what its removal gains. Polling with 400,000 fits took
+at most 8 ms, also for 40 sessions at once.
+
+Three of the four misses were in the first scenario of a cluster that had just started. We guessed that the clients' 343 threads
+took the cores, which was wrong: with the clients on other cores, `CURSORS` gave 3.3 s, and 0.43 s when repeated on the same
+cluster. In a recording, the slow search overlapped the new connections and the start of a query process, and the coordinator
+got under 2 of the 8 cores. Limiting concurrent handshakes, and pausing the warm-ups under load, are untried.
+
+`SHORT_CHUNKS` had taken 41 s when summaries ran on tiles. On chunks of 200 rows, each of 100,000 chunks reads 1,311 earlier ones.
+Hashing those views took most of the leader's time, which prefix sums removed. The worker's 5e12 products were still unfinished
+after seven minutes on ten cores, so the fit is now refused. Summarizing runs of short chunks together would let it finish.
+
+## Two small latencies
+
+`SELECT 1` took five round trips to a query process. Integer literals are now answered without one: 0.11 ms from psql, beside 1.9 ms
+for `SELECT 1 + 0`, as medians of 2,000 on a lightly loaded machine. Other queries still pay for the process.
+
+A search's last outcomes waited behind the commit of its first. Outcomes now wait up to 250 ms for their search's end, so a short
+search makes two commits instead of three or more. The gain was not timed alone.
