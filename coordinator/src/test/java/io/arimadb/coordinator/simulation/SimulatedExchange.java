@@ -48,8 +48,6 @@ record SimulatedExchange(SimulatedCluster cluster, int workerId) {
                             : request.getTombstones(),
                     BlockMessages.fromMessage(range.getKeys()),
                     false);
-            cluster.loop.check(
-                    rows.size() > 0, "P4", "the plan has %d rows in a range that has none", range.getRowCount());
             checkRowCount(rows, range.getRowCount());
             if (cluster.countRows(rows) == 0) {
                 // Only a planted fault gets here, and a real worker cannot encode an empty block either.
