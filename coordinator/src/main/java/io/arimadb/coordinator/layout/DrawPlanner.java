@@ -208,10 +208,12 @@ final class DrawPlanner {
     }
 
     private <I, T> List<T> mapConcurrently(List<I> inputs, int radius, Function<I, T> function) {
+        long bytesPerRead = Math.max(1, 2L * radius * WORKING_BYTES_PER_READING);
+        int readCount = Math.clamp(memory.getMaxStepBytes() / bytesPerRead, 1, CONCURRENT_READ_COUNT);
         return memory.callWithMemory(
                 "the draws of missing readings",
-                2L * radius * WORKING_BYTES_PER_READING * Math.min(inputs.size(), CONCURRENT_READ_COUNT),
-                () -> TaskGroup.mapConcurrently(inputs, CONCURRENT_READ_COUNT, function));
+                bytesPerRead * Math.min(inputs.size(), readCount),
+                () -> TaskGroup.mapConcurrently(inputs, readCount, function));
     }
 
     /** Clips the indexes to the series. */

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.layout;
 
+import com.google.common.collect.Comparators;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.Memo;
@@ -32,6 +33,9 @@ final class SeriesMemory implements AutoCloseable {
 
     /** Queued work waits only for work that is running, so this is a safeguard. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
+
+    /** A step above {@link #getMaxStepBytes} may not fit beside its own series and the caches, however long it waits. */
+    private static final Duration MAX_LARGE_STEP_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration ADMISSION_POLL_INTERVAL = Duration.ofMillis(20);
     private static final ScopedValue<Boolean> IN_STEP = ScopedValue.newInstance();
@@ -111,7 +115,9 @@ final class SeriesMemory implements AutoCloseable {
         if (byteCount < MIN_QUEUED_BYTES) {
             return callSmallStep(byteCount, action);
         }
-        try (Reservation _ = budget.reserveBytes(owner + " (passes)", purpose, byteCount, QUEUE_TIMEOUT)) {
+        Duration timeout =
+                byteCount <= getMaxStepBytes() ? QUEUE_TIMEOUT : Comparators.min(growthTimeout, MAX_LARGE_STEP_TIMEOUT);
+        try (Reservation _ = budget.reserveBytes(owner + " (passes)", purpose, byteCount, timeout)) {
             return ScopedValue.where(IN_STEP, true).call(action::get);
         }
     }

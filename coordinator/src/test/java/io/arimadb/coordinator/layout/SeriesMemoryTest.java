@@ -53,6 +53,15 @@ class SeriesMemoryTest {
     }
 
     @Test
+    void stepThatCannotFitBesideItsSeriesIsRefused() {
+        SeriesMemory memory = createMemory("ann");
+        memory.getStatistic(1, new Key(50 * MIB), () -> 1);
+
+        assertThatThrownBy(() -> memory.callWithMemory("a step", 100 * MIB, () -> 1))
+                .hasMessageContainingAll("a step needs 100 MiB", "limited to 86 MiB");
+    }
+
+    @Test
     void smallStepsAreCountedWithoutWaiting() {
         SeriesMemory memory = createMemory("ann");
         try (var _ = budget.chargeBytes("bob", "a test", 180 * MIB)) {

@@ -42,8 +42,28 @@ class FitMemoryTest {
                 .contains("needs 293 MiB", "memory budget of 12");
     }
 
-    /** Runs the searches concurrently on a new cluster, whose processes must survive them. */
+    @Test
+    void drawsAtManyChunkBoundariesFinish() throws SQLException {
+        List<String> statements = List.of(
+                "SELECT * FROM arima_generate('%s', 2000000, ar => ARRAY[0.5])",
+                "DELETE FROM %s WHERE ts IN (1000, 1000000)");
+        Fit fit = runSearches(80_000, statements, List.of("(1,0,0)(1,0,0)[48](1,0,0)[336]"))
+                .getFirst()
+                .getFirst();
+        assertThat(fit.error()).isNull();
+        assertThat(fit.chunkCount()).isGreaterThan(16);
+    }
+
     private static List<List<Fit>> runSearches(int chunkRows, List<String> orderLists) throws SQLException {
+        return runSearches(
+                chunkRows,
+                List.of("SELECT * FROM arima_generate('%s', 100000, ar => ARRAY[0.5], shuffle => true)"),
+                orderLists);
+    }
+
+    /** Runs the statements on a new cluster and then the searches, concurrently. Its processes must survive them. */
+    private static List<List<Fit>> runSearches(int chunkRows, List<String> statements, List<String> orderLists)
+            throws SQLException {
         TestLaunchSettings settings = new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
@@ -52,7 +72,9 @@ class FitMemoryTest {
         };
         try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, chunkRows), settings);
                 SearchSession session = openSession(cluster)) {
-            session.execute("SELECT * FROM arima_generate('%s', 100000, ar => ARRAY[0.5], shuffle => true)");
+            for (String statement : statements) {
+                session.execute(statement);
+            }
             List<List<Fit>> searches = TaskGroup.mapConcurrently(orderLists, orders -> runSearch(cluster, orders));
             assertThat(cluster.getCoordinators()).allMatch(ProcessNode::isRunning);
             assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
