@@ -116,6 +116,10 @@ public final class Tombstones {
 
     /** Returns whether every key of {@code range} is deleted from a block of {@code order}. */
     public boolean deletesAll(KeyRange range, CommitOrder order) {
+        // Clustering deletes an unsorted block's keys in ascending order, so the scan below would fail only at its end.
+        if (range.firstKey() < range.lastKey() && !deletesAll(new KeyRange(range.lastKey(), range.lastKey()), order)) {
+            return false;
+        }
         long nextKey = range.firstKey();
         for (int index = findStartIndex(range); index < size(); index++) {
             Tombstone tombstone = tombstones.get(index);
