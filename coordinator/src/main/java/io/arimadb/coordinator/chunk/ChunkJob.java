@@ -17,6 +17,14 @@ public interface ChunkJob {
         return indexes;
     }
 
+    /**
+     * Returns those of the ascending {@code indexes} that could be runnable on some worker. Placing only these keeps a
+     * response from costing the placement of every waiting chunk.
+     */
+    default List<Integer> selectCandidates(List<Integer> indexes) {
+        return indexes;
+    }
+
     /** Returns the request for one worker's ascending {@code indexes}, or for a prefix of them. Called concurrently. */
     ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 

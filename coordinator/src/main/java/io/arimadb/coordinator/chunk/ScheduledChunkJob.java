@@ -73,10 +73,14 @@ final class ScheduledChunkJob implements Job {
 
     @Override
     public List<? extends Attempt<?>> assignTasks(List<Integer> indexes, JobState state) {
+        List<Integer> candidates = job.selectCandidates(indexes);
+        if (candidates.isEmpty()) {
+            return List.of();
+        }
         WorkerSet workers = selectWorkers(state);
         List<ChunkAttempt> attempts;
         try {
-            attempts = placement.assignChunks(context, chunks, indexes, workers, evictingWorkerIds).stream()
+            attempts = placement.assignChunks(context, chunks, candidates, workers, evictingWorkerIds).stream()
                     .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
                     .filter(assignment -> !assignment.indexes().isEmpty())
                     .map(assignment -> new ChunkAttempt(assignment, state))

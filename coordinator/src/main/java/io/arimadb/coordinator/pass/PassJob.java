@@ -64,6 +64,12 @@ final class PassJob implements ChunkJob {
                 .toList());
     }
 
+    /** One worker that had all of the chunks could run the most of them. */
+    @Override
+    public List<Integer> selectCandidates(List<Integer> indexes) {
+        return selectRunnable(indexes);
+    }
+
     /** Takes all nodes or none, since a node may have started from the state that another ended with. */
     @Override
     public void acceptResponse(int workerId, ProcessChunksResponse response) {
