@@ -24,6 +24,9 @@ final class HedgePolicy {
 
     private static final int MAX_DELAY_EXPONENT = 8;
 
+    /** The time of a tiny attempt is mostly overhead. Scaled to a large one, it would leave a stalled worker unhedged for hours. */
+    private static final long MAX_EXTRAPOLATION_NANOS = Duration.ofSeconds(10).toNanos();
+
     /** Many slow attempts usually mean a busy cluster. But several workers can also stall and still send heartbeats. */
     static final long WIDESPREAD_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -58,7 +61,11 @@ final class HedgePolicy {
 
         /** A small attempt is allowed the mean time, since part of it does not depend on the size. */
         double estimateNanos(double size) {
-            return count == 0 ? 0 : totalNanos * Math.max(1.0 / count, size / (totalSize + 1));
+            if (count == 0) {
+                return 0;
+            }
+            double meanNanos = totalNanos / count;
+            return Math.clamp(totalNanos * size / (totalSize + 1), meanNanos, meanNanos + MAX_EXTRAPOLATION_NANOS);
         }
     }
 
