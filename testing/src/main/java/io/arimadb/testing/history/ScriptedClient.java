@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Verify;
 import com.google.common.base.VerifyException;
 import io.arimadb.cli.client.Endpoint;
+import io.arimadb.model.readings.OnGap;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,15 @@ public final class ScriptedClient implements AutoCloseable {
             searchListener.accept(search);
             client.readFinalState(search);
         });
+    }
+
+    /** Submits a search of {@code orders}, runs {@code fault}, and waits for the search until the progress timeout. */
+    public void searchAround(WorkloadTable table, String orders, Runnable fault) {
+        Event.Submission search = client.submitSearch(table, new SearchSpec(orders, 0, OnGap.IGNORE, true))
+                .orElseThrow(() -> new VerifyException("cannot submit a search on " + table.getName()));
+        searchListener.accept(search);
+        fault.run();
+        client.readFinalState(search);
     }
 
     /** Waits until {@code table}, which must have many chunks, is clustered. */

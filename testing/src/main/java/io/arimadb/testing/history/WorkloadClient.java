@@ -130,9 +130,12 @@ final class WorkloadClient implements AutoCloseable {
 
     /** Retries with one {@code request_id}. Returns empty if the table is gone. */
     Optional<Event.Submission> submitSearch(WorkloadTable table) {
+        return submitSearch(table, table.createSearch(random));
+    }
+
+    Optional<Event.Submission> submitSearch(WorkloadTable table, SearchSpec spec) {
         String name = table.getName();
         String requestId = UUID.randomUUID().toString();
-        SearchSpec spec = table.createSearch(random);
         SqlSession.Request<Event.Poll> request =
                 () -> readFits(name, requestId, spec.formatSubmission(name, requestId));
         long start = Interval.readClock();
