@@ -246,9 +246,9 @@ class SummaryObjectiveTest {
 
         Evaluation expected = evaluateRows(values, order, coefficients);
         assertThat(actual.value()).isCloseTo(expected.sse(), withinPercentage(0.05));
-        assertThat(actual.gradient()[1]).isCloseTo(expected.gradient()[1], withinPercentage(5));
+        assertThat(actual.gradient()[1]).isCloseTo(expected.gradient()[1], withinPercentage(3.5));
         assertThat(actual.hessian()[0][0]).isCloseTo(expected.hessian()[0][0], withinPercentage(0.1));
-        assertThat(actual.hessian()[1][1]).isCloseTo(expected.hessian()[1][1], withinPercentage(5));
+        assertThat(actual.hessian()[1][1]).isCloseTo(expected.hessian()[1][1], withinPercentage(3));
     }
 
     private static Evaluation evaluateCompensated(

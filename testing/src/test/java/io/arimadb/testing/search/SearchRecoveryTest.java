@@ -69,8 +69,11 @@ class SearchRecoveryTest {
                 var session = new SearchSession(cluster.connect(), "series")) {
             session.loadShuffled(READINGS, 3);
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
-            // The second search finds most chunks evicted.
+            double builtRowCount = SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total");
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
+            assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total") - builtRowCount)
+                    .as("rows of the evicted chunks that the second search rebuilt")
+                    .isGreaterThan(READINGS.count() / 2.0);
             assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0/chunks"))
                     .doesNotExist();
 
