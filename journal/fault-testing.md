@@ -186,3 +186,30 @@ with a block for each chunk of its largest table, which a load of four blocks ca
 |---|---|
 | `--faults clustering --seed 1 --duration 100 --clients 4` | No violation in 449 models and 168 scans |
 | `--faults crash,slow-read,open-transaction,full-disk,clustering --seed 2 --duration 1 --clients 3` | No violation in 782 models and 279 scans |
+
+## An independent check of clustering, eviction and reduction
+
+**Hedging.** Seed 453 of the simulation left a search unfinished. A stalled worker's hedge delay was 1,027 s, scaled from a tiny build
+that had waited 2.9 s for its history ([chunk placement](chunk-placement.md)). The phase `planning` first suggested the plan cache, and then
+the wait for a sort; a trace of the assignments showed the pass. Passes had the same flaw as builds: 20 ms for a last chunk of 10 rows
+predicted over an hour for a full one. Scaling now adds at most 10 s. A cap on the ratio of sizes was rejected without measurement, since it would
+also hedge healthy, expensive passes.
+
+**Reduction.** No fault was certain to meet a reduction among workers, and at the default 20,000 rows a series is read whole instead.
+The kind `reduction` holds `ReduceSums` on a table of 70,000 rows, and fails if no such call comes.
+
+**P1.** The sequential fit continues from the chunked minimum, so it verifies that point and does not find it. Two references that
+share no code checked a cluster of three workers with chunks of 8,192 rows, on feeders, noise and an ARIMA(2,1,2) series.
+
+| Reference | Fits | Result |
+|---|---|---|
+| `Oracle`, with Newton steps from the estimate | 14 plain, over-differenced and seasonal orders, on 150,000 and 1.2e6 rows: 84 | Coefficients within 8.1e-9, log-likelihoods within 3e-16. Two fits were on the boundary, where only the log-likelihood is compared |
+| R's CSS from its own start, with `reltol` 1e-14 | The 10 plain orders on 150,000 rows: 30 | R's log-likelihood was within 1e-7 in 20 and lower in 9. It was 4.3 higher for a fit on the boundary, which R does not enforce |
+
+**Runs,** on an overloaded machine. A cycle of all kinds with eight clients needs about ten cores; two such runs beside a third were
+abandoned without a verdict.
+
+| Options | Result |
+|---|---|
+| `--faults clustering,crash --rows 400000 --seed 9104 --duration 150` | No violation in 512 models and 192 scans |
+| `--faults reduction --clients 1 --duration 1`, seeds 9108 and 9109 | No violation in 39 and 56 models |

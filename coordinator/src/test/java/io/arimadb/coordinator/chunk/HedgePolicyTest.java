@@ -39,11 +39,14 @@ class HedgePolicyTest {
     @ValueSource(booleans = {false, true})
     void tinyCompletedAttemptDoesNotPostponeTheHedgeOfALargeOne(boolean includesBuild) {
         HedgePolicy policy = new HedgePolicy();
-        policy.recordCompletion(createWork(10, includesBuild), Duration.ofMillis(20).toNanos());
+        policy.recordCompletion(
+                createWork(10, includesBuild), Duration.ofMillis(20).toNanos());
 
         long delayNanos = policy.getDelayNanos(createWork(1 << 20, includesBuild), new LastAttemptState());
 
-        assertThat(Duration.ofNanos(delayNanos)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(30));
+        assertThat(delayNanos)
+                .isGreaterThan(policy.getDelayNanos(createWork(10, includesBuild), new LastAttemptState()))
+                .isLessThan(Duration.ofSeconds(30).toNanos());
     }
 
     private static Work createWork(long rowCount, boolean includesBuild) {

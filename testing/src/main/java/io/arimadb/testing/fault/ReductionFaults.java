@@ -31,9 +31,10 @@ record ReductionFaults(FaultTarget target, ScriptedClient client, RandomGenerato
     }
 
     private void killWorkers(HeldCalls held) {
-        FaultTarget.waitForNoProblem(
-                () -> held.getReceivers().isEmpty() ? Optional.of("no search has called ReduceSums") : Optional.empty());
-        List<ProcessNode> workers = Choices.shuffleElements(random, target.cluster().getWorkers())
+        FaultTarget.waitForNoProblem(() ->
+                held.getReceivers().isEmpty() ? Optional.of("no search has called ReduceSums") : Optional.empty());
+        List<ProcessNode> workers = Choices.shuffleElements(
+                        random, target.cluster().getWorkers())
                 .subList(0, random.nextInt(1, FaultTarget.REPLICATION_FACTOR));
         LOG.info("Killing {} during ReduceSums", workers);
         FaultTarget.killNodes(workers);
