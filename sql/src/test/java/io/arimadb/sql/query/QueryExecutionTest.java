@@ -160,8 +160,15 @@ class QueryExecutionTest extends SqlTestBase {
                 .hasSize(1);
         assertThat(queryRows("SELECT 2147483648")).containsExactly("2147483648");
         assertThat(queryRows("SELECT 1 UNION ALL SELECT 1")).containsExactly("1", "1");
-        assertThat(queryRows("SELECT 1 GROUP BY GROUPING SETS ((), ())"))
-                .isEqualTo(queryRows("SELECT 1 WHERE true GROUP BY GROUPING SETS ((), ())"));
+        assertSqlError("0A000", () -> execute("SELECT 1 GROUP BY GROUPING SETS ((), ())"))
+                .hasMessageContaining("grouping set");
+        assertThat(queryRows("SELECT 1 WHERE false GROUP BY ()")).containsExactly("1");
+        assertThat(queryRows("SELECT 1 FROM (VALUES (1), (2)) t(a) GROUP BY ()"))
+                .containsExactly("1");
+        assertThat(
+                        queryRows(
+                                "SELECT count(*) FROM (SELECT 1 FROM (VALUES (1), (2)) t(a) GROUP BY GROUPING SETS ((), (), (a))) s"))
+                .containsExactly("4");
         for (String clause : List.of("WHERE false", "HAVING false", "LIMIT 0", "OFFSET 1")) {
             assertThat(queryRows("SELECT 1 " + clause)).as(clause).isEmpty();
         }

@@ -119,6 +119,10 @@ final class SelectTranslator {
         List<String> sets = select.getIntegerLists("group_sets").stream()
                 .map(set -> "(" + Expr.joinSql(Lists.transform(set, keys::get), ", ") + ")")
                 .toList();
+        // DuckDB returns one row for all of them if the query uses no aggregate.
+        if (keys.isEmpty() && sets.size() > 1) {
+            throw Errors.createUnsupportedError("more than one grouping set, all of them empty,");
+        }
         return sets.isEmpty() ? "" : " GROUP BY GROUPING SETS (" + String.join(", ", sets) + ")";
     }
 
