@@ -42,3 +42,18 @@ rebuilt through the network.
 | Warm | After transaction 1 | 2 | 4 | 8 | 16 | 25 |
 |---|---|---|---|---|---|---|
 | 0.6-1.0 s | 2.1 | 1.6 | 1.2 | 2.5 | 0.7 | 1.0 |
+
+## On the reference cluster
+
+[The release's measurements](release-0.3.0.md) have the times. The first run showed two more costs of blocks times tombstones, which
+need a table that is still unsorted and has 1e5 tombstones. No one-machine run had enough blocks or replica groups to show them.
+
+| Cost, from a 35 s profile of the leader | Cure |
+|---|---|
+| Each request that counted keys had its own copy of all tombstones: 18 s of CPU and 2.8 GB of live heap. A 0.9 s collection then cost the leadership, in both runs | Requests that need most tombstones share one message |
+| After each commit of ranges, every unsorted block scanned all replaced ranges to learn that it was not fully deleted: 13 s on the apply thread | Test the block's last key first |
+
+A search after a transaction then spends its time on the workers, in this order: short and long summaries, the passes, energies, and
+building the chunks. 8,000 random days touch nearly all of a table's 950 or so chunks, and a changed chunk computes its draws and all
+of its summaries again. Updating a summary by the difference of the changed rows would cost what the corrections cost, but its bits would depend on the
+history of writes. Summaries of smaller pieces of a chunk would keep the bits. Neither was built.

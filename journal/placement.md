@@ -24,6 +24,26 @@ forming a replica set. Repair sources are the other workers that hold blocks of 
 Disjoint groups, in round-robin order. The cost is that only two workers can feed a repair. By estimate, they send a
 full 8 GiB disk in about 45 s at 100 MB/s each, which is acceptable. Much larger disks would favor the ring.
 
+## Sorted ranges: one grouping or four
+
+Once blocks are sorted ranges, a worker's chunks can be rebuilt locally only by the other replicas of their blocks. With disjoint groups,
+two workers take over all of a lost or slow worker's share. `-Darimadb.replicaGroupings=4` gives each quarter of a worker's run other
+partners. Both were run on the reference cluster, with 3e9 feeder rows and twelve orders.
+
+| | One grouping | Four |
+|---|---|---|
+| Chance that three of 100 machines hold all copies of some block, computed | 2.2e-4 | 8.2e-4 |
+| Cold, s | 31.6, 27.4 | 27.5 |
+| Warm p50 of twelve searches, s | 1.21, 1.42, 1.36 | 1.20 |
+| One search repeated eight times, s | 0.86-1.25 | 0.65-0.99 |
+| The same three times, with a worker paused just before, s | 0.74-1.09 | 0.73-0.97 |
+| Twelve double-seasonal orders, warm, s | 9.1, 9.3 | 10.1, 10.7 |
+| Added by a pause without second copies, [simulated](chunk-placement.md), s | 0.37 | 0.20 |
+
+With memory for second copies, neither shows a cost of the pause. Four groupings may be a fifth faster on plain orders, but that is
+one run, and no more than runs of one grouping differ. They are slower where states are handed along a worker's run. That does not pay
+for 3.7 times the risk, so the default stays 1.
+
 ## Mistakes in the first version
 
 Each was found by reading the code, and now has a test.

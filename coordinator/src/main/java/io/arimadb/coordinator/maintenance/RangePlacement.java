@@ -38,8 +38,9 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
     private static final int MAX_RANGE_COUNT = 1 << 15;
 
     /**
-     * The number of replica groups that a worker's run is divided among. More groups spread a lost or slow worker's chunks over
-     * more others, and multiply the chance that a simultaneous loss of machines takes all copies of a block (journal/placement.md).
+     * The number of replica groups that a worker's run is divided among. Four halve the delay that a lost worker adds when there is
+     * no memory for second copies. The default is 1, because they make it 3.7 times as likely that three lost machines take all
+     * copies of a block. Raise it for tables that can be loaded again, on workers whose memory is full (journal/placement.md).
      */
     private static final int GROUPING_COUNT = Integer.getInteger("arimadb.replicaGroupings", 1);
 
