@@ -54,6 +54,6 @@ need a table that is still unsorted and has 1e5 tombstones. No one-machine run h
 | After each commit of ranges, every unsorted block scanned all replaced ranges to learn that it was not fully deleted: 13 s on the apply thread | Test the block's last key first |
 
 A search after a transaction then spends its time on the workers, in this order: short and long summaries, the passes, energies, and
-building the chunks. 8,000 random days touch nearly all of a table's 950 or so chunks, and a changed chunk computes its draws and all
+building the chunks. 8,000 random days touch nearly all of a table's 1,677 chunks, and a changed chunk computes its draws and all
 of its summaries again. Updating a summary by the difference of the changed rows would cost what the corrections cost, but its bits would depend on the
 history of writes. Summaries of smaller pieces of a chunk would keep the bits. Neither was built.
