@@ -8,11 +8,11 @@ import com.google.common.collect.Multiset;
 import io.arimadb.benchmarks.search.ModelRow;
 import io.arimadb.benchmarks.search.SearchClient.SearchResult;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.readings.OnDuplicate;
-import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.series.ChunkBoundaries;
@@ -35,15 +35,18 @@ final class AnswerChecker {
     private record SequentialFit(TrackedSeries series, int writeCount, String order) {
         ModelRow computeModel(int chunkRows) {
             Readings readings = series.reproduceReadings(writeCount);
-            Readings.Series selected = readings.toSeries(
-                    new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.BRIDGE), Long::toString);
+            Order parsedOrder = OrderList.parse(order).getFirst();
+            RowOptions defaultOptions = SeriesKey.of(series.getDefinition().getTableName(), "value")
+                    .resolveFor(parsedOrder)
+                    .toRowOptions();
+            Readings.Series selected = readings.toSeries(defaultOptions, Long::toString);
             int[] chunkRowCounts = ChunkBoundaries.of(row -> readings.keys()[(int) row], readings.count(), chunkRows)
                     .countRows(row -> selected.keys()[(int) row], selected.keys().length);
             return ModelRow.fromModel(selected.plan()
                     .adjustRowCount(Estimator.fitSequential(
                             MemorySegment.ofArray(selected.values()),
                             chunkRowCounts,
-                            OrderList.parse(order).getFirst(),
+                            parsedOrder,
                             FitOptions.DEFAULT)));
         }
     }
