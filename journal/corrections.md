@@ -53,7 +53,9 @@ need a table that is still unsorted and has 1e5 tombstones. No one-machine run h
 | Each request that counted keys had its own copy of all tombstones: 18 s of CPU and 2.8 GB of live heap. A 0.9 s collection then cost the leadership, in both runs | Requests that need most tombstones share one message |
 | After each commit of ranges, every unsorted block scanned all replaced ranges to learn that it was not fully deleted: 13 s on the apply thread | Test the block's last key first |
 
-A search after a transaction then spends its time on the workers, in this order: short and long summaries, the passes, energies, and
+With both cures, one run had no election, a longest collection of 66 ms, and tables that were ready after 72 s instead of 108. Its searches were no faster.
+
+A search after a transaction spends its time on the workers, in this order: short and long summaries, the passes, energies, and
 building the chunks. 8,000 random days touch nearly all of a table's 1,677 chunks, and a changed chunk computes its draws and all
 of its summaries again. Updating a summary by the difference of the changed rows would cost what the corrections cost, but its bits would depend on the
 history of writes. Summaries of smaller pieces of a chunk would keep the bits. Neither was built.

@@ -45,3 +45,19 @@ as a worker's run, and clustering and balancing now cut those runs into pieces, 
 
 **Settlement** is in [its own entry](corrections.md#on-the-reference-cluster).
 
+## The whole cluster on one core
+
+`bench peer --workers 1 --runs 4 --r-runs 0`, alternately, on one core of an eight-core machine. It is a regression, and was not profiled.
+The warm-up now also covers TLS and more loops, and each table is now sorted into blocks before its chunks are built.
+
+| Cold search of 1e7 rows, s | a802460 | 9d4d0b1 |
+|---|---|---|
+| The first after the start | 28.1, 22.3, 19.2 | 39.9, 30.0, 29.3 |
+| The second | 4.3, 2.9, 3.6 | 6.2, 4.9, 4.9 |
+| The fourth | 2.3, 1.8, 2.6 | 4.7, 5.0, 3.6 |
+
+## Faults on real machines
+
+`check --connect --seed 31 --rows 5000000 --duration 190` ran at 9d4d0b1 on the reference cluster. One coordinator lost power, a partition
+cut off another with 13 workers, all workers lost power, all coordinators lost power, and one was paused. It compared 158 models and
+209 acknowledged writes, with no violation. Its tables were too small for the checker's test of clustering.
