@@ -17,9 +17,21 @@ the model that `arimadb forecast --table` picks and the readings that it plots.
 | A random id in the CREATE USER record, checked when each command is applied | Chosen |
 
 An absent protobuf field reads as 0, and a new id is odd. So stored users, records and searches all have id 0 and match each
-other as before, with no migration step. The cost is that a name which was reused before the upgrade cannot be told apart.
+other as before, with no migration step. The cost is that a name which was reused before the upgrade keeps the former user's searches. We looked for
+a way to separate them:
 
-Memory shares, query processes and the fit queue's fairness still go by name. They grant nothing, and a dropped user's work ends.
+| Evidence in 0.2.0's data | Why it does not suffice |
+|---|---|
+| The order of the log's records | A snapshot discards them. Replicas take snapshots at different records, so one would orphan a search that another keeps |
+| Times | A search stores its submission time, but a user stores no creation time |
+| The order of a snapshot's users | It is alphabetical |
+| Ownership of the search's table | Anyone may search any table |
+
+So the changelog gives a manual step.
+
+Memory shares, permits, query processes and the fit queue's fairness first went by name, as they grant nothing. But a dropped
+user's searches and open cursors continue, and counted against the successor's share. A user named `(caches)` or `ann (series)`
+also had an internal share's key. All are now keyed by identity.
 
 ## Tables
 

@@ -19,13 +19,16 @@ import java.util.function.LongSupplier;
  *
  * <p>A user's <em>share</em> is two thirds of what the other users have left. So no number of users exhausts the budget,
  * and a user who holds nothing always finds room for small work (journal/memory-budget.md).
+ *
+ * <p>A {@code user} is a key that {@code equals} compares and errors print. For a database user it is the identity, since
+ * a name can be reused. The process's own work has string keys, which therefore equal no database user.
  */
 public final class MemoryBudget {
     private static final long MIB = 1 << 20;
 
     private final long capacityBytes;
     private final Lock lock = new ReentrantLock();
-    private final Map<String, Long> bytesByUser = new ConcurrentHashMap<>();
+    private final Map<Object, Long> bytesByUser = new ConcurrentHashMap<>();
     private final AtomicLong reservedBytes = new AtomicLong();
     /** In order of arrival. It is changed under the lock. */
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -48,12 +51,12 @@ public final class MemoryBudget {
         return reservedBytes.get();
     }
 
-    public long getUserBytes(String user) {
+    public long getUserBytes(Object user) {
         return bytesByUser.getOrDefault(user, 0L);
     }
 
     /** Returns the most that {@code user} can hold now. */
-    public long getShareBytes(String user) {
+    public long getShareBytes(Object user) {
         return Math.max(0, capacityBytes - reservedBytes.get() + getUserBytes(user)) / 3 * 2;
     }
 
@@ -72,12 +75,12 @@ public final class MemoryBudget {
     }
 
     /** Returns a reservation of no bytes. {@code purpose} is a constant noun phrase for errors and metrics. */
-    public Reservation openReservation(String user, String purpose) {
+    public Reservation openReservation(Object user, String purpose) {
         return new Reservation(user, purpose);
     }
 
     /** Opens a reservation and calls {@link Reservation#resize}. */
-    public Reservation reserveBytes(String user, String purpose, long byteCount, Duration timeout) {
+    public Reservation reserveBytes(Object user, String purpose, long byteCount, Duration timeout) {
         Reservation reservation = openReservation(user, purpose);
         reservation.resize(byteCount, timeout);
         return reservation;
@@ -87,7 +90,7 @@ public final class MemoryBudget {
      * As {@link #reserveBytes}, for a step that cannot be split and must run even on a small heap. It reserves at most
      * {@link #getMaxStepBytes}.
      */
-    public Reservation reserveStep(String user, String purpose, long byteCount, Duration timeout) {
+    public Reservation reserveStep(Object user, String purpose, long byteCount, Duration timeout) {
         return reserveBytes(user, purpose, Math.min(byteCount, getMaxStepBytes()), timeout);
     }
 
@@ -100,7 +103,7 @@ public final class MemoryBudget {
      * Counts bytes that cannot wait, such as a message that has already arrived, even beyond the share. Other work then
      * waits for their release.
      */
-    public Reservation chargeBytes(String user, String purpose, long byteCount) {
+    public Reservation chargeBytes(Object user, String purpose, long byteCount) {
         Reservation reservation = openReservation(user, purpose);
         reservation.forceResize(byteCount);
         return reservation;
@@ -157,11 +160,11 @@ public final class MemoryBudget {
 
     /** Bytes that one user holds for one purpose. Shrinking always succeeds, and it can grow again after closing. */
     public final class Reservation implements AutoCloseable {
-        private final String user;
+        private final Object user;
         private final String purpose;
         private volatile long heldBytes;
 
-        private Reservation(String user, String purpose) {
+        private Reservation(Object user, String purpose) {
             this.user = user;
             this.purpose = purpose;
         }

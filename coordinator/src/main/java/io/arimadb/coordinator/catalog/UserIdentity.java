@@ -13,4 +13,9 @@ public record UserIdentity(String name, long id) {
     public static UserIdentity ofOwner(SearchDefinition definition) {
         return new UserIdentity(definition.getOwner(), definition.getOwnerId());
     }
+
+    @Override
+    public String toString() {
+        return name;
+    }
 }

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.chunk;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.scheduler.RetryPolicy;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,14 +11,14 @@ import java.util.function.Consumer;
 /** On whose behalf chunks are built and processed. Thread-safe. */
 public final class SeriesContext {
     private final TableSnapshot snapshot;
-    private final String owner;
+    private final UserIdentity owner;
     private final Duration waitTimeout;
     private final Consumer<SeriesPhase> phaseListener;
     private final LongAdder bytesRedistributed = new LongAdder();
     private volatile SeriesPhase phase = SeriesPhase.Step.PLANNING;
 
     public SeriesContext(
-            TableSnapshot snapshot, String owner, Duration waitTimeout, Consumer<SeriesPhase> phaseListener) {
+            TableSnapshot snapshot, UserIdentity owner, Duration waitTimeout, Consumer<SeriesPhase> phaseListener) {
         this.snapshot = snapshot;
         this.owner = owner;
         this.waitTimeout = waitTimeout;
@@ -30,7 +31,7 @@ public final class SeriesContext {
 
     /** Returns the unit of fair scheduling on workers. With the table in it, an analyst's short series stays quick. */
     public String getQueueKey() {
-        return snapshot.id() + ":" + owner;
+        return snapshot.id() + ":" + owner.name() + ":" + owner.id();
     }
 
     public void startPhase(SeriesPhase.Step newPhase) {

@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
@@ -52,8 +53,8 @@ final class Analysis {
         order = Order.parse(selection.orders());
     }
 
-    String getOwnerName() {
-        return selection.owner().name();
+    UserIdentity getOwner() {
+        return selection.owner();
     }
 
     AnalysisResponse computeResponse(Catalog catalog, Function<BlockReservation, BlockTarget> blockReserver) {
@@ -188,7 +189,7 @@ final class Analysis {
         SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
-                table, key, modelGrid, !request.hasMaxDefectCount(), getOwnerName(), waitTimeout, _ -> {}));
+                table, key, modelGrid, !request.hasMaxDefectCount(), getOwner(), waitTimeout, _ -> {}));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

@@ -3,7 +3,9 @@ package io.arimadb.coordinator.fit;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.AnalysisRequest;
@@ -30,8 +32,14 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
     private final LongFunction<SeriesSource> seriesSourceFactory;
     private final Duration waitTimeout;
     private final CrashHistory crashHistory;
-    private final ComputeSlots computeSlots =
-            new ComputeSlots(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+
+    /**
+     * Bounds each user's long computations. They run on platform threads, so the operating system shares the cores equally
+     * among the users. A permit is acquired before any memory is reserved.
+     */
+    private final KeyedSemaphore<UserIdentity> computePermitsByUser =
+            new KeyedSemaphore<>(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+
     private volatile @Nullable Leadership leadership;
 
     private record Leadership(FitDriver driver, SeriesSource seriesSource, ExecutorService analysisThreads) {}
@@ -87,7 +95,7 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
         Supplier<AnalysisResponse> computation = () -> analysis.computeResponse(catalog, client::reserveRemoteBlock);
         // The other analyses compute on the workers.
         var response = new FutureTask<>(() -> request.hasForecast() || request.hasBacktest()
-                ? computeSlots.callWithSlot(analysis.getOwnerName(), computation)
+                ? Blocking.callWithPermit(computePermitsByUser.getSemaphore(analysis.getOwner()), computation)
                 : computation.get());
         try {
             current.analysisThreads().execute(response);

@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesSource;
@@ -111,7 +112,7 @@ final class FitDriver implements AutoCloseable {
             Search search = state.getSearch(searchId);
             queue.addSearch(new SearchQueue.Entry(
                     searchId,
-                    search.definition().getOwner(),
+                    UserIdentity.ofOwner(search.definition()),
                     table.id(),
                     rowCount,
                     search.getRunningFitIds().size(),

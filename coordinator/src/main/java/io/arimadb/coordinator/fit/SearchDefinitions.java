@@ -70,7 +70,7 @@ final class SearchDefinitions {
             SeriesKey key,
             Duration waitTimeout,
             Consumer<SeriesPhase> phaseListener) {
-        return new SeriesRequest(table, key, null, true, request.owner().name(), waitTimeout, phaseListener);
+        return new SeriesRequest(table, key, null, true, request.owner(), waitTimeout, phaseListener);
     }
 
     private static void checkValueColumn(TableSnapshot table, String columnName) {

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ final class SearchQueue {
     }
 
     /** Searches that were running at a crash run one at a time, so that the next crash identifies its cause. */
-    record Entry(long searchId, String owner, long tableId, long rowCount, int fitCount, boolean isCrashSuspect) {
+    record Entry(long searchId, UserIdentity owner, long tableId, long rowCount, int fitCount, boolean isCrashSuspect) {
         private SizeClass getSizeClass() {
             if (rowCount <= MAX_SHORT_ROW_COUNT) {
                 return SizeClass.SHORT;
@@ -48,8 +49,8 @@ final class SearchQueue {
 
     /** The numbers of running fits. */
     static final class Load {
-        private final Map<SizeClass, Multiset<String>> ownersBySizeClass = new EnumMap<>(SizeClass.class);
-        private final Map<Long, Multiset<String>> ownersByTableId = new HashMap<>();
+        private final Map<SizeClass, Multiset<UserIdentity>> ownersBySizeClass = new EnumMap<>(SizeClass.class);
+        private final Map<Long, Multiset<UserIdentity>> ownersByTableId = new HashMap<>();
 
         private boolean hasCrashSuspect;
 
@@ -75,7 +76,7 @@ final class SearchQueue {
                             && countFits(getTableFits(search), isFirstSearch) < MAX_FITS_PER_OWNER_OR_TABLE);
         }
 
-        private static int countFits(Multiset<String> fits, boolean isFirstSearch) {
+        private static int countFits(Multiset<UserIdentity> fits, boolean isFirstSearch) {
             return isFirstSearch
                     ? fits.entrySet().stream()
                             .mapToInt(owner -> Math.min(owner.getCount(), FAIR_SHARE_FIT_COUNT))
@@ -84,11 +85,11 @@ final class SearchQueue {
         }
 
         /** Returns one element for each running fit, which is its owner; likewise {@link #getTableFits}. */
-        private Multiset<String> getClassFits(Entry search) {
+        private Multiset<UserIdentity> getClassFits(Entry search) {
             return ownersBySizeClass.computeIfAbsent(search.getSizeClass(), _ -> HashMultiset.create());
         }
 
-        private Multiset<String> getTableFits(Entry search) {
+        private Multiset<UserIdentity> getTableFits(Entry search) {
             return ownersByTableId.computeIfAbsent(search.tableId(), _ -> HashMultiset.create());
         }
     }

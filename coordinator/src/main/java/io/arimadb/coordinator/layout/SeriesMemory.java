@@ -6,6 +6,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.Memo;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.MemoryBudget.Reservation;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.summary.SeriesSummary;
 import java.time.Duration;
@@ -42,7 +43,7 @@ final class SeriesMemory implements AutoCloseable {
 
     private final MemoryBudget budget;
     private final BudgetedCache cache;
-    private final String owner;
+    private final UserIdentity owner;
     private final Duration growthTimeout;
     private final Reservation held;
     private final Map<Object, Memo<Object>> statistics = new ConcurrentHashMap<>();
@@ -58,12 +59,12 @@ final class SeriesMemory implements AutoCloseable {
      * @param cache shares statistics between the searches of identical series
      * @param growthTimeout how long an admitted series waits for more held memory before its fit fails
      */
-    SeriesMemory(MemoryBudget budget, BudgetedCache cache, String owner, Duration growthTimeout) {
+    SeriesMemory(MemoryBudget budget, BudgetedCache cache, UserIdentity owner, Duration growthTimeout) {
         this.budget = budget;
         this.cache = cache;
         this.owner = owner;
         this.growthTimeout = growthTimeout;
-        held = budget.openReservation(owner + " (series)", "a series with its summaries");
+        held = budget.openReservation(new ShareKey(owner, "series"), "a series with its summaries");
         smallStepPeak = budget.openReservation("(small steps)", "the small steps of a series");
     }
 
@@ -117,7 +118,7 @@ final class SeriesMemory implements AutoCloseable {
         }
         Duration timeout =
                 byteCount <= getMaxStepBytes() ? QUEUE_TIMEOUT : Comparators.min(growthTimeout, MAX_LARGE_STEP_TIMEOUT);
-        try (Reservation _ = budget.reserveBytes(owner + " (passes)", purpose, byteCount, timeout)) {
+        try (Reservation _ = budget.reserveBytes(new ShareKey(owner, "passes"), purpose, byteCount, timeout)) {
             return ScopedValue.where(IN_STEP, true).call(action::get);
         }
     }
@@ -157,6 +158,13 @@ final class SeriesMemory implements AutoCloseable {
             usedBytes += byteCount;
         } finally {
             growthLock.release();
+        }
+    }
+
+    private record ShareKey(UserIdentity owner, String usage) {
+        @Override
+        public String toString() {
+            return "%s (%s)".formatted(owner, usage);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.layout;
 
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.readings.TimeGrid;
@@ -23,7 +24,7 @@ public record SeriesRequest(
         @Nullable TimeGrid modelGrid,
         boolean checksRows,
 
-        String owner,
+        UserIdentity owner,
         Duration waitTimeout,
         Consumer<SeriesPhase> phaseListener) {
 

@@ -306,8 +306,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private SnapshotView createView(CatalogState state) {
-        return new SnapshotView(
-                catalog, state, client, (reader, request) -> tables.openScan(user.name(), reader, request));
+        return new SnapshotView(catalog, state, client, (reader, request) -> tables.openScan(user, reader, request));
     }
 
     private CatalogState previewStatements() {
@@ -407,7 +406,7 @@ final class BlockTransaction implements Transaction {
                         sliceRowCount,
                         Math.min(rows.getRowCount() - offset, BlockEncoder.MAX_ROW_COUNT - buffer.getRowCount()));
                 reserveBuffer(count, rows.getByteSize() * count / rows.getRowCount());
-                tables.appendRows(user.name(), buffer, rows, offset, count);
+                tables.appendRows(user, buffer, rows, offset, count);
                 offset += count;
                 if (buffer.getRowCount() == BlockEncoder.MAX_ROW_COUNT
                         || buffer.getByteSize() >= BlockEncoder.TARGET_BYTE_SIZE) {
@@ -452,7 +451,7 @@ final class BlockTransaction implements Transaction {
         }
 
         private MemoryBudget.Reservation openReservation() {
-            return tables.getBudget().openReservation(user.name(), "a write buffer");
+            return tables.getBudget().openReservation(user, "a write buffer");
         }
 
         /** Waits only after all of the transaction's buffers are being written, so that transactions cannot deadlock. */

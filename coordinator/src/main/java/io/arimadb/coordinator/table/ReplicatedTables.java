@@ -34,9 +34,9 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     /** A user's page fetches in flight. More would only queue in the workers' channels, ahead of other users' calls. */
     private static final int MAX_FETCHES_PER_USER = 64;
 
-    private final KeyedSemaphore<String> fetchPermitsByUser = new KeyedSemaphore<>(MAX_FETCHES_PER_USER);
+    private final KeyedSemaphore<UserIdentity> fetchPermitsByUser = new KeyedSemaphore<>(MAX_FETCHES_PER_USER);
     /** Sessions have a thread each, so one user's inserts would otherwise take all cores from the other users. */
-    private final KeyedSemaphore<String> appendPermitsByUser =
+    private final KeyedSemaphore<UserIdentity> appendPermitsByUser =
             new KeyedSemaphore<>(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
     private final Catalog catalog;
@@ -82,14 +82,14 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     }
 
     /** Calls {@link RowBatch.Builder#appendRows} once {@code user} has a core for it. */
-    void appendRows(String user, RowBatch.Builder buffer, RowBatch rows, int offset, int count) {
+    void appendRows(UserIdentity user, RowBatch.Builder buffer, RowBatch rows, int offset, int count) {
         var _ = Blocking.callWithPermit(appendPermitsByUser.getSemaphore(user), () -> {
             buffer.appendRows(rows, offset, count);
             return count;
         });
     }
 
-    RowCursor openScan(String user, TableReader reader, ScanRequest request) {
+    RowCursor openScan(UserIdentity user, TableReader reader, ScanRequest request) {
         Semaphore fetchPermits = fetchPermitsByUser.getSemaphore(user);
         PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED
                 ? new UnorderedScan(reader, request, fetchPermits)

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,15 +46,26 @@ class SearchQueueTest {
     }
 
     @Test
+    void droppedUsersSearchesDoNotDelayTheNextUserOfThatName() {
+        IntStream.rangeClosed(1, 4).forEach(id -> addSearch(id, "ann", 1, 20_000_000, 32));
+        assertThat(startSearches()).containsExactly(1L, 2L, 3L);
+
+        queue.addSearch(new SearchQueue.Entry(5, new UserIdentity("ann", 3), 1, 20_000_000, 12, false));
+        assertThat(startSearches()).containsExactly(5L);
+    }
+
+    @Test
     void crashSuspectsRunOneAtATime() {
         IntStream.rangeClosed(1, 3)
-                .forEach(id -> queue.addSearch(new SearchQueue.Entry(id, "owner" + id, 1, 1000, 1, id < 3)));
+                .forEach(id ->
+                        queue.addSearch(new SearchQueue.Entry(id, new UserIdentity("owner", id), 1, 1000, 1, id < 3)));
 
         assertThat(startSearches()).containsExactly(1L, 3L);
     }
 
     private void addSearch(long searchId, String owner, long tableId, long rowCount, int fitCount) {
-        queue.addSearch(new SearchQueue.Entry(searchId, owner, tableId, rowCount, fitCount, false));
+        queue.addSearch(
+                new SearchQueue.Entry(searchId, new UserIdentity(owner, 1), tableId, rowCount, fitCount, false));
     }
 
     private List<Long> startSearches() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.series.StatisticKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,6 @@ class SeriesMemoryTest {
     }
 
     private SeriesMemory createMemory(String owner) {
-        return new SeriesMemory(budget, cache, owner, Duration.ZERO);
+        return new SeriesMemory(budget, cache, new UserIdentity(owner, 1), Duration.ZERO);
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.coordinator.chunk.SeriesContext;
@@ -125,7 +126,7 @@ class PassScenarioTest {
         ChunkItem.Builder item = ChunkReference.ofWholeChunk(chunk).createItem();
 
         var results = leader.dispatcher.startReads(
-                new SeriesContext(table.getSnapshot(), "analyst", WAIT_TIMEOUT, _ -> {}),
+                new SeriesContext(table.getSnapshot(), UserIdentity.FIRST_ADMINISTRATOR, WAIT_TIMEOUT, _ -> {}),
                 Collections.nCopies(8, chunk),
                 Collections.nCopies(
                         8, item.setRead(ValueSlice.newBuilder().setCount(1)).build()));

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.coordinator.chunk.CountedInterval;
@@ -101,8 +102,8 @@ final class SimulatedSearch {
         runningStep.cancel(true);
         releaseAction.run();
         releaseAction = () -> {};
-        SeriesContext context =
-                new SeriesContext(snapshot, "analyst", waitTimeout, newPhase -> phase = newPhase.getDescription());
+        SeriesContext context = new SeriesContext(
+                snapshot, UserIdentity.FIRST_ADMINISTRATOR, waitTimeout, newPhase -> phase = newPhase.getDescription());
         Scheduler scheduler = cluster.directory.getScheduler();
         runStep(
                 leader,

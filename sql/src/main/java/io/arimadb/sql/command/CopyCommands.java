@@ -28,7 +28,7 @@ public record CopyCommands(
         Transaction transaction = context.getTransaction();
         ColumnSelection selection = ColumnSelection.of(
                 transaction.getWritableSchema(copy.tableName(), Privilege.INSERT), copy.columnNames());
-        try (var reservation = budget.openReservation(context.getUser(), "COPY FROM")) {
+        try (var reservation = budget.openReservation(context.getUserIdentity(), "COPY FROM")) {
             CopyLoader loader = new CopyLoader(
                     copy.tableName(),
                     selection,

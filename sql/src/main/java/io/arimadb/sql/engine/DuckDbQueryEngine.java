@@ -85,7 +85,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
                 ? 0
                 : (long) Math.min(sql.length(), MAX_TREE_CHARS) * TREE_BYTES_PER_CHAR;
         try (var _ = budget.reserveBytes(
-                context.getUser(),
+                context.getUserIdentity(),
                 "planning a query",
                 Math.min(treeBytes, budget.getMaxShareBytes() / 4),
                 SqlLimits.MEMORY_TIMEOUT)) {

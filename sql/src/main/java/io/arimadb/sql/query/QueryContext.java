@@ -10,11 +10,6 @@ import java.util.Map;
 public interface QueryContext {
     UserIdentity getUserIdentity();
 
-    /** Returns the name of the session's user. Privileges and ownership need {@link #getUserIdentity}. */
-    default String getUser() {
-        return getUserIdentity().name();
-    }
-
     ZoneId getTimeZone();
 
     /** Returns the value of {@code now()}, which is the same for all statements of a transaction. */

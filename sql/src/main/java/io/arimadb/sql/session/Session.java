@@ -62,20 +62,20 @@ public final class Session implements QueryContext, AutoCloseable {
         this.user = user;
         this.settings = settings;
         this.control = control;
-        statementMemory = new StatementMemory(backend.budget(), user.name());
+        statementMemory = new StatementMemory(backend.budget(), user);
         preparedStatements = new NamedObjects<>(
                 "prepared statement",
                 ErrorCode.DUPLICATE_PREPARED_STATEMENT,
                 ErrorCode.UNDEFINED_PREPARED_STATEMENT,
                 _ -> {},
-                backend.budget().openReservation(user.name(), "keeping prepared statements"),
+                backend.budget().openReservation(user, "keeping prepared statements"),
                 HEAP_BYTES_PER_TEXT_BYTE);
         portals = new NamedObjects<>(
                 "portal",
                 ErrorCode.DUPLICATE_CURSOR,
                 ErrorCode.UNDEFINED_CURSOR,
                 Portal::close,
-                backend.budget().openReservation(user.name(), "keeping portals"),
+                backend.budget().openReservation(user, "keeping portals"),
                 HEAP_BYTES_PER_PORTAL_BYTE);
     }
 

@@ -1,6 +1,7 @@
 package io.arimadb.sql.session;
 
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.SqlLimits;
 import java.time.Duration;
 
@@ -18,7 +19,7 @@ public final class StatementMemory implements AutoCloseable {
     private final MemoryBudget.Reservation reservation;
     private final long maxByteCount;
 
-    StatementMemory(MemoryBudget budget, String user) {
+    StatementMemory(MemoryBudget budget, UserIdentity user) {
         reservation = budget.openReservation(user, "a statement");
         // The estimate is an upper bound, so a statement that exceeds this runs alone instead of being refused.
         maxByteCount = budget.getMaxShareBytes() / 2;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import io.micrometer.core.instrument.Counter;
@@ -14,6 +15,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,11 +32,18 @@ class OverloadTest extends SqlTestBase {
     private final MemoryBudget budget = cluster.getCoordinator().getMemoryBudget();
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     private Connection analyst;
+    private UserIdentity identity;
     private long initialChunkBytes;
 
     @BeforeEach
     void connectAnalyst() throws SQLException {
         analyst = cluster.connectAnalyst(cluster.getPort(), USER);
+        identity = cluster.getCoordinator()
+                .getCatalog()
+                .read()
+                .findUser(USER)
+                .orElseThrow()
+                .identity();
         Metrics.addRegistry(metrics);
         initialChunkBytes = budget.getUserBytes("(chunks)");
     }
@@ -57,7 +66,7 @@ class OverloadTest extends SqlTestBase {
     /** Series that earlier tests left in the cache hold a part of the budget. */
     private MemoryBudget.Reservation fillShare() {
         return budget.reserveBytes(
-                USER, "a test", budget.getShareBytes(USER) - budget.getUserBytes(USER), Duration.ZERO);
+                identity, "a test", budget.getShareBytes(identity) - budget.getUserBytes(identity), Duration.ZERO);
     }
 
     @Test
@@ -82,11 +91,33 @@ class OverloadTest extends SqlTestBase {
     void cursorPastTheShareIsRefusedWithTheLimit() throws SQLException {
         execute("SELECT arima_generate('t', 100000)");
         execute(analyst, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY ts; FETCH 1 FROM c");
-        assertThat(budget.getUserBytes(USER)).isPositive();
+        assertThat(budget.getUserBytes(identity)).isPositive();
         try (var _ = fillShare()) {
             assertSqlError("53200", () -> execute(analyst, "DECLARE d CURSOR FOR SELECT * FROM t ORDER BY ts"))
                     .hasMessageContainingAll("a table scan", USER, "memory budget");
             assertThat(queryRows("SELECT count(DISTINCT ts) FROM t")).containsExactly("100000");
+        }
+    }
+
+    @Test
+    void recreatedUserHasANewShare() throws SQLException {
+        execute("SELECT arima_generate('t', 1000)");
+        try (var _ = fillShare()) {
+            execute("DROP USER " + USER);
+            try (Connection successor = cluster.connectAnalyst(cluster.getPort(), USER)) {
+                assertThat(queryRows(successor, "SELECT * FROM t ORDER BY ts")).hasSize(1000);
+            }
+        }
+    }
+
+    @Test
+    void userNamedLikeAnInternalShareDoesNotUseIt() throws SQLException {
+        execute("SELECT arima_generate('t', 1000)");
+        execute("CREATE USER \"(copies)\" PASSWORD 'secret'");
+        try (Connection namesake =
+                EmbeddedCluster.connect(cluster.getPort(), Map.of("user", "(copies)", "password", "secret"))) {
+            execute(namesake, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY ts; FETCH 1 FROM c");
+            assertThat(budget.getUserBytes("(copies)")).isZero();
         }
     }
 
@@ -97,9 +128,9 @@ class OverloadTest extends SqlTestBase {
                 .getFirst();
         String forecast = "SELECT * FROM arima_forecast(%s, 100000)".formatted(fitId);
         execute(analyst, "BEGIN; DECLARE c CURSOR FOR " + forecast + "; FETCH 1 FROM c");
-        assertThat(budget.getUserBytes(USER)).isBetween(100_000L * 48, 100_000L * 100);
+        assertThat(budget.getUserBytes(identity)).isBetween(100_000L * 48, 100_000L * 100);
         execute(analyst, "CLOSE c");
-        assertThat(budget.getUserBytes(USER)).isZero();
+        assertThat(budget.getUserBytes(identity)).isZero();
         try (var _ = fillShare()) {
             assertSqlError("53200", () -> execute(analyst, forecast))
                     .hasMessageContainingAll("a forecast", USER, "memory budget");
@@ -128,11 +159,11 @@ class OverloadTest extends SqlTestBase {
         for (int index = 0; index < 40; index++) {
             execute(analyst, "DECLARE c%d CURSOR FOR SELECT '%s'".formatted(index, "x".repeat(500)));
         }
-        assertThat(budget.getUserBytes(USER)).isGreaterThan(40 * 500);
+        assertThat(budget.getUserBytes(identity)).isGreaterThan(40 * 500);
         try (var _ = fillShare()) {
             execute(analyst, "ROLLBACK");
         }
-        assertThat(budget.getUserBytes(USER)).isZero();
+        assertThat(budget.getUserBytes(identity)).isZero();
     }
 
     @Test

@@ -106,7 +106,10 @@ public final class BaseViews {
     private static final View<QueryContext> SESSION = new View<>(
             "session",
             new RowType<QueryContext>()
-                    .withColumn("user_name", PgType.TEXT, QueryContext::getUser)
+                    .withColumn(
+                            "user_name",
+                            PgType.TEXT,
+                            context -> context.getUserIdentity().name())
                     .withColumn(
                             "process_id",
                             PgType.INT4,

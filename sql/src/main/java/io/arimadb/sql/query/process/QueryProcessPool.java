@@ -5,6 +5,7 @@ import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.KeyedSemaphore;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ public final class QueryProcessPool implements AutoCloseable {
     private final List<Member> members = new ArrayList<>();
 
     /** Users who lost a process that has no replacement yet. They do not get the last free one. */
-    private final Set<String> restrictedUsers = new HashSet<>();
+    private final Set<UserIdentity> restrictedUsers = new HashSet<>();
 
     /** Only the head of each queue waits in this pool's monitor. Hundreds of threads there would starve other users. */
     private final KeyedSemaphore<QueueKey> queues = new KeyedSemaphore<>(1);
@@ -60,7 +61,7 @@ public final class QueryProcessPool implements AutoCloseable {
     private long lastFreeNanos = System.nanoTime();
     private boolean isClosed;
 
-    private record QueueKey(String user, boolean readsTables) {}
+    private record QueueKey(UserIdentity user, boolean readsTables) {}
 
     private static final class Member {
         final QueryProcess process;
@@ -108,13 +109,13 @@ public final class QueryProcessPool implements AutoCloseable {
     /** One open statement's use of a process. */
     final class Lease {
         private final Member member;
-        private final String user;
+        private final UserIdentity user;
         private final boolean readsTables;
         private volatile boolean isCanceled;
         private volatile boolean isComputing = true;
         private volatile long lastResultNanos;
 
-        private Lease(Member member, String user, boolean readsTables) {
+        private Lease(Member member, UserIdentity user, boolean readsTables) {
             this.member = member;
             this.user = user;
             this.readsTables = readsTables;
@@ -156,14 +157,14 @@ public final class QueryProcessPool implements AutoCloseable {
         monitor = BackgroundLoop.start("query-process-monitor", MONITOR_INTERVAL, this::monitorProcesses);
     }
 
-    Lease acquireProcess(String user, boolean readsTables) {
+    Lease acquireProcess(UserIdentity user, boolean readsTables) {
         long startNanos = System.nanoTime();
         return Blocking.callWithPermit(
                 queues.getSemaphore(new QueueKey(user, readsTables)),
                 () -> waitForProcess(user, readsTables, startNanos));
     }
 
-    private synchronized Lease waitForProcess(String user, boolean readsTables, long startNanos) {
+    private synchronized Lease waitForProcess(UserIdentity user, boolean readsTables, long startNanos) {
         while (!isClosed) {
             Optional<Member> own = findOwnProcess(user, readsTables);
             Optional<Member> chosen =
@@ -212,7 +213,7 @@ public final class QueryProcessPool implements AutoCloseable {
         }
     }
 
-    private static ArimadbException createRefusal(String user, boolean isFull, boolean hasProcess) {
+    private static ArimadbException createRefusal(UserIdentity user, boolean isFull, boolean hasProcess) {
         if (!isFull && !hasProcess) {
             return new ArimadbException(
                     ErrorCode.UNAVAILABLE,
@@ -227,7 +228,7 @@ public final class QueryProcessPool implements AutoCloseable {
                 "the query process of user \"%s\" has reached the limit of %s".formatted(user, limit));
     }
 
-    private Optional<Member> findOwnProcess(String user, boolean readsTables) {
+    private Optional<Member> findOwnProcess(UserIdentity user, boolean readsTables) {
         return members.stream()
                 .filter(member -> member.leases.stream()
                         .anyMatch(lease -> lease.user.equals(user) && lease.readsTables == readsTables))
@@ -235,7 +236,7 @@ public final class QueryProcessPool implements AutoCloseable {
                 .findFirst();
     }
 
-    private Optional<Member> chooseProcess(String user) {
+    private Optional<Member> chooseProcess(UserIdentity user) {
         List<Member> free = members.stream().filter(Member::isFree).toList();
         if (isRestricted(user)) {
             return free.stream().skip(1).findFirst();
@@ -248,7 +249,7 @@ public final class QueryProcessPool implements AutoCloseable {
                 .min(Comparator.comparingLong(member -> member.process.getResidentMib()));
     }
 
-    private boolean isRestricted(String user) {
+    private boolean isRestricted(UserIdentity user) {
         return restrictedUsers.contains(user)
                 || members.stream()
                         .flatMap(member -> member.leases.stream())

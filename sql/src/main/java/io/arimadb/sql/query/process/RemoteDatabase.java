@@ -44,6 +44,10 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
     private RemoteStatement openStatement(
             Function<String, @Nullable String> parametersByName, Function<String, ScanSource> sourcesByName) {
         return new RemoteStatement(
-                pool.acquireProcess(context.getUser(), readsTables), context, budget, parametersByName, sourcesByName);
+                pool.acquireProcess(context.getUserIdentity(), readsTables),
+                context,
+                budget,
+                parametersByName,
+                sourcesByName);
     }
 }

@@ -60,7 +60,7 @@ final class RemoteStatement implements RowCursor {
             Function<String, ScanSource> sourcesByName) {
         this.lease = lease;
         this.context = context;
-        this.reservation = budget.openReservation(context.getUser(), "a query result");
+        this.reservation = budget.openReservation(context.getUserIdentity(), "a query result");
         this.parametersByName = parametersByName;
         this.sourcesByName = sourcesByName;
         try {

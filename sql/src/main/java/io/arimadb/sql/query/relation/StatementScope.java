@@ -73,7 +73,8 @@ public final class StatementScope implements AutoCloseable {
     public <T> T computeRows(String purpose, int rowCount, Supplier<T> computation) {
         MemoryBudget.Reservation reservation = coordinator
                 .getMemoryBudget()
-                .reserveBytes(context.getUser(), purpose, rowCount * PEAK_BYTES_PER_ROW, SqlLimits.MEMORY_TIMEOUT);
+                .reserveBytes(
+                        context.getUserIdentity(), purpose, rowCount * PEAK_BYTES_PER_ROW, SqlLimits.MEMORY_TIMEOUT);
         reservations.add(reservation);
         T result = computation.get();
         reservation.shrinkTo(rowCount * RETAINED_BYTES_PER_ROW);

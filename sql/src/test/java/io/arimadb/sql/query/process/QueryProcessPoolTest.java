@@ -3,6 +3,7 @@ package io.arimadb.sql.query.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.engine.QueryProcessMain;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +28,9 @@ class QueryProcessPoolTest {
     void libraryComesFromTheDataDirectoryIfTheTemporaryOneForbidsExecution(@TempDir Path directory) {
         Path dataDirectory = directory.resolve("data");
         try (var pool = new QueryProcessPool(NoExecMain.class, directory.resolve("noexec"), dataDirectory)) {
-            assertThat(pool.acquireProcess("ann", false).getProcess().hasSocket())
+            assertThat(pool.acquireProcess(UserIdentity.FIRST_ADMINISTRATOR, false)
+                            .getProcess()
+                            .hasSocket())
                     .isTrue();
             assertThat(pool.findFault()).isEmpty();
             // The lease makes the pool start a spare process, whose library exists until it is loaded.
