@@ -11,12 +11,11 @@ import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
-import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.estimator.SequentialSeries;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.series.ChunkBoundaries;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -40,14 +39,8 @@ final class AnswerChecker {
                     .resolveFor(parsedOrder)
                     .toRowOptions();
             Readings.Series selected = readings.toSeries(defaultOptions, Long::toString);
-            int[] chunkRowCounts = ChunkBoundaries.of(row -> readings.keys()[(int) row], readings.count(), chunkRows)
-                    .countRows(row -> selected.keys()[(int) row], selected.keys().length);
-            return ModelRow.fromModel(selected.plan()
-                    .adjustRowCount(Estimator.fitSequential(
-                            MemorySegment.ofArray(selected.values()),
-                            chunkRowCounts,
-                            parsedOrder,
-                            FitOptions.DEFAULT)));
+            ChunkBoundaries chunks = ChunkBoundaries.of(readings.keys(), readings.count(), chunkRows);
+            return ModelRow.fromModel(new SequentialSeries(selected, chunks, FitOptions.DEFAULT).fitOrder(parsedOrder));
         }
     }
 

@@ -14,20 +14,16 @@ import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
-import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.estimator.SequentialSeries;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
-import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
-import io.arimadb.model.readings.SeriesPlan;
-import io.arimadb.model.series.LocalSeries;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.sql.view.FitColumns;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -49,14 +45,12 @@ final class SequentialSearch {
             @Nullable ArimadbException failure,
             Instant finishedAt) {}
 
-    private record Series(MemorySegment values, LocalSeries chunks, SeriesPlan plan, Estimator estimator) {}
-
     private final SearchRequest request;
     private final ColumnType timeType;
     private final SeriesColumns columns;
     private final CommonRows commonRows;
     private final Instant submittedAt = Instant.now();
-    private final Map<SeriesKey, Series> seriesByKey = new HashMap<>();
+    private final Map<SeriesKey, SequentialSeries> seriesByKey = new HashMap<>();
 
     private SequentialSearch(SearchRequest request, TableSchema schema, List<Order> orders) {
         commonRows = new CommonRows(orders);
@@ -82,27 +76,20 @@ final class SequentialSearch {
                 .toList());
     }
 
-    private Series createSeries(SortedColumn column, SeriesKey key) {
-        Readings.Series series = column.readings().toSeries(key.toRowOptions(), columns);
-        MemorySegment values = MemorySegment.ofArray(series.values());
-        int[] chunkRowCounts = column.chunks().countRows(row -> series.keys()[(int) row], series.keys().length);
-        return new Series(
-                values,
-                LocalSeries.ofChunks(values, chunkRowCounts),
-                series.plan(),
-                new Estimator(request.fitOptions()));
+    private SequentialSeries createSeries(SortedColumn column, SeriesKey key) {
+        return new SequentialSeries(
+                column.readings().toSeries(key.toRowOptions(), columns), column.chunks(), request.fitOptions());
     }
 
     private Outcome fitOrder(SortedColumn column, Order order) {
         try {
-            Series series =
+            SequentialSeries series =
                     seriesByKey.computeIfAbsent(request.series().resolveFor(order), key -> createSeries(column, key));
-            FittedModel model = series.plan()
-                    .adjustRowCount(series.estimator().fitOrderSequentially(series.values(), series.chunks(), order));
-            RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.chunks()));
+            FittedModel model = series.fitOrder(order);
+            RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.getChunks()));
             return new Outcome(
                     order,
-                    new FitResult(model, scores, FittedRows.of(series.plan(), null), null, null, 1, 0),
+                    new FitResult(model, scores, FittedRows.of(series.getPlan(), null), null, null, 1, 0),
                     null,
                     Instant.now());
         } catch (ArimadbException e) {

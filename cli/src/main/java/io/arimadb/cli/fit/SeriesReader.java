@@ -65,7 +65,7 @@ final class SeriesReader {
         Arrays.parallelSort(keys);
         return new SortedColumn(
                 new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()),
-                ChunkBoundaries.of(row -> keys[(int) row], keys.length, client.getChunkRows()));
+                ChunkBoundaries.of(keys, keys.length, client.getChunkRows()));
     }
 
     private static int countRows(Client client, String table) throws SQLException {

@@ -25,12 +25,21 @@ public final class ChunkBoundaries {
         return new ChunkBoundaries(lastKeys.build().toArray());
     }
 
+    /** Returns the chunks of a table whose ascending keys are the first {@code rowCount} of {@code keys}. */
+    public static ChunkBoundaries of(long[] keys, int rowCount, int chunkRows) {
+        return of(row -> keys[(int) row], rowCount, chunkRows);
+    }
+
     /** Returns the row counts of the chunks of a series that has all rows of its table, at consecutive keys from 0. */
     public static int[] countConsecutiveRows(long rowCount, int chunkRows) {
         return of(LongUnaryOperator.identity(), rowCount, chunkRows).countRows(LongUnaryOperator.identity(), rowCount);
     }
 
     /** Returns the row counts of the non-empty chunks of a series of this table, whose keys are {@code keys}. */
+    public int[] countRows(long[] keys) {
+        return countRows(row -> keys[(int) row], keys.length);
+    }
+
     public int[] countRows(LongUnaryOperator keys, long rowCount) {
         ImmutableIntArray.Builder rowCounts = ImmutableIntArray.builder();
         long start = 0;

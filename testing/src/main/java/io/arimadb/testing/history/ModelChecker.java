@@ -7,10 +7,9 @@ import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
-import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.estimator.SequentialSeries;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -107,12 +106,9 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
         FittedModel model;
         try {
             series = search.spec().selectSeries(rows, order);
-            model = series.plan()
-                    .adjustRowCount(Estimator.fitSequential(
-                            MemorySegment.ofArray(series.values()),
-                            rows.countChunkRows(series, chunkRows),
-                            order,
-                            search.spec().getFitOptions()));
+            model = new SequentialSeries(
+                            series, rows.findChunks(chunkRows), search.spec().getFitOptions())
+                    .fitOrder(order);
         } catch (ArimadbException e) {
             return fit.isComplete()
                     ? Optional.of("%s exists, but %s".formatted(fit, e.getMessage()))

@@ -58,10 +58,8 @@ final class Rows {
         return StoredRow.create(keys[index], values[index]);
     }
 
-    /** Returns the row counts of the chunks of {@code series}, which was selected from these rows. */
-    int[] countChunkRows(Readings.Series series, int chunkRows) {
-        return ChunkBoundaries.of(row -> keys[(int) row], count, chunkRows)
-                .countRows(row -> series.keys()[(int) row], series.keys().length);
+    ChunkBoundaries findChunks(int chunkRows) {
+        return ChunkBoundaries.of(keys, count, chunkRows);
     }
 
     /** Returns the rows from {@code firstKey} on, which must not be negative. */

@@ -49,10 +49,11 @@ class RecoveryTest {
     }
 
     /** With the default {@code chunkRows} the table is merged into one block, and with the other it is clustered. */
-@ParameterizedTest
-@CsvSource({ChunkBoundaries.DEFAULT_CHUNK_ROWS + ", 6, 1", ProcessCluster.CHUNK_ROWS + ", 12, 12"})
-void recoveryFromAStoppedFollowerKeepsItsRowsAndFitsOnlyThem(int chunkRows, int keptBlockCount, int chunkCount) throws Exception {
-cluster = ProcessCluster.start(3, 1, chunkRows);
+    @ParameterizedTest
+    @CsvSource({ChunkBoundaries.DEFAULT_CHUNK_ROWS + ", 6, 1", ProcessCluster.CHUNK_ROWS + ", 12, 12"})
+    void recoveryFromAStoppedFollowerKeepsItsRowsAndFitsOnlyThem(int chunkRows, int keptBlockCount, int chunkCount)
+            throws Exception {
+        cluster = ProcessCluster.start(3, 1, chunkRows);
         createTable();
         for (int block = 0; block < 6; block++) {
             insertRows(0, block * 500, block * 500 + 499, 0);
@@ -60,27 +61,35 @@ cluster = ProcessCluster.start(3, 1, chunkRows);
         ProcessNode survivor = cluster.getCoordinators().get(2);
         assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly("3000");
         waitForBlocks(2, keptBlockCount);
-List<Path> keptFiles = listBlockFiles();
-survivor.kill(); correctRows(0, 1000);
+        List<Path> keptFiles = listBlockFiles();
+        survivor.kill();
+        correctRows(0, 1000);
         // Its chunks have the table version that the other correction will produce.
         List<String> lostModel = runSql(0, FIT_QUERY.formatted("load"));
         // The eighth small block starts a merge.
-insertRows(0, 3000, 3499, 0);
-insertRows(0, 3500, 3999, 0);
-waitForBlocks(0, Math.ceilDiv(4000, chunkRows));
+        insertRows(0, 3000, 3499, 0);
+        insertRows(0, 3500, 3999, 0);
+        waitForBlocks(0, Math.ceilDiv(4000, chunkRows));
         assertThat(runRecover(cluster.getCoordinators().getFirst()).stderr()).contains("is running");
         cluster.getCoordinators().forEach(ProcessNode::kill);
         eraseDisk(cluster.getCoordinators().get(1));
 
-        long lostBlockCount = listBlockFiles().stream().filter(file -> !keptFiles.contains(file)).count();
-// Three written blocks, and one for each rewritten range. The range that both inserts share may have been rewritten twice.
-assertThat(lostBlockCount).isIn(chunkCount == 1 ? List.of(4L) : List.of(10L, 11L));
+        long lostBlockCount = listBlockFiles().stream()
+                .filter(file -> !keptFiles.contains(file))
+                .count();
+        // Three written blocks, and one for each rewritten range. The range that both inserts share may have been
+        // rewritten twice.
+        assertThat(lostBlockCount).isIn(chunkCount == 1 ? List.of(4L) : List.of(10L, 11L));
 
-String report = runRecover(survivor, "--accept-loss").checkSuccess();
+        String report = runRecover(survivor, "--accept-loss").checkSuccess();
         cluster.startStoppedNodes();
 
         assertThat(report)
-                .contains("Kept: 1 tables and 0 searches", "Lost: all other writes", "Lost: " + lostBlockCount + " blocks", "Recovered.")
+                .contains(
+                        "Kept: 1 tables and 0 searches",
+                        "Lost: all other writes",
+                        "Lost: " + lostBlockCount + " blocks",
+                        "Recovered.")
                 .doesNotContain("rows of table");
         correctRows(1, -10);
         runSql(1, "CREATE TABLE expected (ts bigint, value double precision)");
@@ -89,7 +98,8 @@ String report = runRecover(survivor, "--accept-loss").checkSuccess();
         assertThat(runSql(2, FIT_QUERY.formatted("load")))
                 .isEqualTo(runSql(2, FIT_QUERY.formatted("expected")))
                 .isNotEqualTo(lostModel);
-assertThat(runSql(2, "SELECT chunk_count FROM arima_fits WHERE source_table = 'load'")).containsExactly(String.valueOf(chunkCount));
+        assertThat(runSql(2, "SELECT chunk_count FROM arima_fits WHERE source_table = 'load'"))
+                .containsExactly(String.valueOf(chunkCount));
     }
 
     @Test
@@ -151,10 +161,13 @@ assertThat(runSql(2, "SELECT chunk_count FROM arima_fits WHERE source_table = 'l
     }
 
     private void waitForBlocks(int coordinatorId, int blockCount) {
-await().atMost(TIMEOUT).until(() -> runSql(coordinatorId, "SELECT block_count FROM arimadb_tables"), List.of(String.valueOf(blockCount))::equals);
-}
+        await().atMost(TIMEOUT)
+                .until(
+                        () -> runSql(coordinatorId, "SELECT block_count FROM arimadb_tables"),
+                        List.of(String.valueOf(blockCount))::equals);
+    }
 
-private void createTable() throws SQLException {
+    private void createTable() throws SQLException {
         runSql(0, "CREATE TABLE load (ts bigint, value double precision)");
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
-import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.estimator.SequentialSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
@@ -15,7 +15,6 @@ import io.arimadb.model.readings.Seasons;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.testing.ProcessCluster;
-import java.lang.foreign.MemorySegment;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Random;
@@ -75,12 +74,11 @@ class DrawnReadingsTest {
             Readings.Series series = readings.toSeries(
                     new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
                     Long::toString);
-            FittedModel expected = series.plan()
-                    .adjustRowCount(Estimator.fitSequential(
-                            MemorySegment.ofArray(series.values()),
-                            SearchSession.countChunkRows(readings, series, chunkRows),
-                            order,
-                            FitOptions.DEFAULT.withIncludeMean(true)));
+            FittedModel expected = new SequentialSeries(
+                            series,
+                            SearchSession.findChunks(readings, chunkRows),
+                            FitOptions.DEFAULT.withIncludeMean(true))
+                    .fitOrder(order);
 
             assertThat(fit.error()).isNull();
             assertThat(fit.rowCount()).isEqualTo(readings.count());

@@ -10,7 +10,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
-import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.estimator.SequentialSeries;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
@@ -24,7 +24,6 @@ import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.testing.ProcessCluster;
-import java.lang.foreign.MemorySegment;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -51,12 +50,9 @@ class MissingReadingsTest {
         long lastKey = readings.keys()[5000];
         Readings.Series fitted = select(readings, lastKey, onGap);
         Order order = Order.of(1, 1, 1);
-        FittedModel model = fitted.plan()
-                .adjustRowCount(Estimator.fitSequential(
-                        MemorySegment.ofArray(fitted.values()),
-                        SearchSession.countChunkRows(readings, fitted, chunkRows),
-                        order,
-                        FitOptions.DEFAULT));
+        FittedModel model = new SequentialSeries(
+                        fitted, SearchSession.findChunks(readings, chunkRows), FitOptions.DEFAULT)
+                .fitOrder(order);
         TimedSeries early = new LocalTimedSeries(select(readings, lastKey, OnGap.IGNORE), 1);
         TimedSeries all = LocalTimedSeries.of(readings, SeriesColumns.INTEGER_KEYS, 1);
         try (var cluster = ProcessCluster.start(1, 2, chunkRows);

@@ -95,7 +95,7 @@ class OrderSearchTest {
             assertThat(fits).hasSize(2).allSatisfy(fit -> {
                 fit.assertMatchesSequentialFit(
                         expected.values(),
-                        SearchSession.countChunkRows(readings, expected, chunkRows),
+                        SearchSession.findChunks(readings, chunkRows).countRows(expected.keys()),
                         FitOptions.DEFAULT);
                 assertThat(fit.gapCount()).isEqualTo(expected.gapCount()).isPositive();
             });

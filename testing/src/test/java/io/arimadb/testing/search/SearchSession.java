@@ -63,10 +63,8 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
         }
     }
 
-    /** Returns the row counts of the chunks of {@code series}, which was selected from all rows of {@code table}. */
-    static int[] countChunkRows(Readings table, Readings.Series series, int chunkRows) {
-        return ChunkBoundaries.of(row -> table.keys()[(int) row], table.count(), chunkRows)
-                .countRows(row -> series.keys()[(int) row], series.keys().length);
+    static ChunkBoundaries findChunks(Readings table, int chunkRows) {
+        return ChunkBoundaries.of(table.keys(), table.count(), chunkRows);
     }
 
     static Readings generateReadings(int rowCount) {

@@ -55,30 +55,42 @@ class UpgradeTest {
     }
 
     @Test
-void opensDataOfThirdRelease() throws Exception {
-try (ProcessCluster cluster = startCluster("release-0.3.0.tar.gz")) {
-assertUpgrade(cluster);
-try (Client client = new Client(cluster.connect())) {
-assertThat(client.getChunkRows()).isEqualTo(256);
-for (String table : List.of("clustered_snapshot", "clustered_log")) {
-assertClusteredTable(client, table, cluster.getDirectory().resolve("expected/" + table + ".tsv"));
-}
-}
-}
-}
+    void opensDataOfThirdRelease() throws Exception {
+        try (ProcessCluster cluster = startCluster("release-0.3.0.tar.gz")) {
+            assertUpgrade(cluster);
+            try (Client client = new Client(cluster.connect())) {
+                assertThat(client.getChunkRows()).isEqualTo(256);
+                for (String table : List.of("clustered_snapshot", "clustered_log")) {
+                    assertClusteredTable(client, table, cluster.getDirectory().resolve("expected/" + table + ".tsv"));
+                }
+            }
+        }
+    }
 
-/** The table has sorted blocks, later writes, and stored models with drawn gaps. */
-private static void assertClusteredTable(Client client, String table, Path expectedRows) throws IOException, SQLException {
-assertThat(copyRows(client, "SELECT * FROM " + table + " ORDER BY ts")).isEqualTo(Files.readAllLines(expectedRows));
-assertThat(copyRows(client, "SELECT block_count > 12 FROM arimadb_tables WHERE table_name = '%s'".formatted(table))).containsExactly("t");
-assertThat(copyRows(client, "SELECT status, on_gap, gap_count > 0 FROM arima_fits WHERE source_table = '%s'".formatted(table))).containsExactly("complete\tdraw\tt", "complete\tdraw\tt");
+    /** The table has sorted blocks, later writes, and stored models with drawn gaps. */
+    private static void assertClusteredTable(Client client, String table, Path expectedRows)
+            throws IOException, SQLException {
+        assertThat(copyRows(client, "SELECT * FROM " + table + " ORDER BY ts"))
+                .isEqualTo(Files.readAllLines(expectedRows));
+        assertThat(copyRows(
+                        client, "SELECT block_count > 12 FROM arimadb_tables WHERE table_name = '%s'".formatted(table)))
+                .containsExactly("t");
+        assertThat(copyRows(
+                        client,
+                        "SELECT status, on_gap, gap_count > 0 FROM arima_fits WHERE source_table = '%s'"
+                                .formatted(table)))
+                .containsExactly("complete\tdraw\tt", "complete\tdraw\tt");
 
-client.executeUpdate("CREATE TABLE copy_of_%1$s AS SELECT * FROM %1$s".formatted(table));
-String query = "SELECT " + MODEL_COLUMNS + " FROM arima_fit('%s', 'mw', '(1,0,1); (1,0,0)(0,1,1)[48]') ORDER BY fit_id";
-assertThat(copyRows(client, query.formatted(table))).hasSize(2).allMatch(row -> row.contains("complete")).isEqualTo(copyRows(client, query.formatted("copy_of_" + table)));
-}
+        client.executeUpdate("CREATE TABLE copy_of_%1$s AS SELECT * FROM %1$s".formatted(table));
+        String query = "SELECT " + MODEL_COLUMNS
+                + " FROM arima_fit('%s', 'mw', '(1,0,1); (1,0,0)(0,1,1)[48]') ORDER BY fit_id";
+        assertThat(copyRows(client, query.formatted(table)))
+                .hasSize(2)
+                .allMatch(row -> row.contains("complete"))
+                .isEqualTo(copyRows(client, query.formatted("copy_of_" + table)));
+    }
 
-private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
+    private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
         assertStoredData(cluster);
         assertUsers(cluster);
         assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0"))
