@@ -61,9 +61,21 @@ and two corrections months apart deleted the 3,601 rows between them. DELETE tak
 | Treat all text columns as the series' key | Not built: a status that changes from estimated to actual would keep both rows |
 | Delete runs of consecutive times, match each stored row in them to a row of the files, and refuse if one has no match | Chosen. With `--series-columns`, the other series' rows are inserted again |
 
-The columns that may name a series are guessed, but a guess only ever causes a refusal. Numeric feeder ids are inferred as
-doubles, so an integer column also counts if it has no more values than a time has rows. An id with a fraction is missed, if
-the table holds no more rows at those times than the files.
+The first version guessed the columns that name a series from the file: text, and integers with no more values than a time has
+rows. The claim that a guess could only cause a refusal was wrong, since a missed identifier causes a deletion: feeder 2.5
+overwrote feeder 1.5. The burden of proof is now reversed. Every column is a label until the stored rows show otherwise.
+
+| Evidence that a column holds readings | Result |
+|---|---|
+| None: always require an option if there are two columns beside the time | Sound, but refuses every correction of a table with load and temperature |
+| Each stored time has one row | Not built: also true of a table that so far holds one feeder |
+| That, and the column varies | Not built: also true of feeders that follow each other or alternate |
+| Most values occur once | Too strict alone: rounded temperatures recur |
+| Most values occur once, or at irregular times of a full grid; and there are more values than rows for each time | Chosen. Without the grid condition, meters that report at random times would pass |
+
+An unproved column can have a value for each row, so rows are matched by a 64-bit hash of the time and the labels, and not in a
+map of labels at 640 bytes each. The refusal proposes all labels for `--series-columns`. It used to propose the first, and
+following that advice deletes another series if the first is a constant such as a unit.
 
 Reading the stored rows, for 8,000 random days (384,000 rows) in a table of 2,880,000 rows, on one worker of a loaded machine,
 one run each:

@@ -2,6 +2,8 @@ package io.arimadb.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.sql.type.PgType;
@@ -59,6 +61,19 @@ record CopyRow(TableSchema schema, List<@Nullable ByteBuffer> fields) {
         List<@Nullable ByteBuffer> selected = new ArrayList<>(columns.size());
         columns.forEach(column -> selected.add(fields.get(column)));
         return selected;
+    }
+
+    /** Returns a 64-bit hash of the key and {@code columns}, in which NULL differs from every value. */
+    long hashKeyAndFields(List<Integer> columns) {
+        Hasher hasher = Hashing.sipHash24().newHasher().putLong(getKey());
+        for (ByteBuffer field : selectFields(columns)) {
+            if (field == null) {
+                hasher.putInt(-1);
+            } else {
+                hasher.putInt(field.limit()).putBytes(field.duplicate());
+            }
+        }
+        return hasher.hash().asLong();
     }
 
     String formatField(int column) {

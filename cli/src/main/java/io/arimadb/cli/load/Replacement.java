@@ -34,11 +34,11 @@ final class Replacement {
     private static final int MAX_RANGE_COUNT = 20_000;
 
     /** An upper bound of the heap that the keys of a row take while they are sorted. */
-    private static final int BYTES_PER_ROW = 100;
+    private static final int BYTES_PER_ROW = 130;
 
-    private static final int BYTES_PER_LABEL = 640;
+    private static final int BYTES_PER_SERIES = 640;
 
-    /** The files' rows that have one label: one combination of values in {@link #labelColumns}. */
+    /** The files' rows that have one combination of values in {@link #seriesColumns}. */
     private static final class Series {
         final Set<InputFile> files = new HashSet<>();
         final LongStream.Builder unsortedKeys = LongStream.builder();
@@ -57,50 +57,61 @@ final class Replacement {
     private final String table;
     private final TableSchema schema;
     private final ReplaceOptions options;
+
+    /** Empty without --series-columns: all rows are then one {@link Series}. */
+    private final List<Integer> seriesColumns;
+
+    /** The columns in which --replace requires a stored row to equal its replacement. */
     private final List<Integer> labelColumns;
+
     private final List<Integer> absentColumns;
     private final Map<InputFile, LongSummaryStatistics> extentsByFile = new HashMap<>();
-    private final Map<List<@Nullable ByteBuffer>, Series> seriesByLabel = new HashMap<>();
-    private final Series allRows = new Series();
+    private final Map<List<@Nullable ByteBuffer>, Series> seriesByIdentifier = new HashMap<>();
+    private final LongStream.Builder unsortedLabelHashes = LongStream.builder();
+    private final SortedKeys labelHashes;
+    private final LongStream.Builder unsortedKeys = LongStream.builder();
+    private final SortedKeys keys;
     private final long maxStep;
     private long rowCount;
 
-    /** Reads all files once. */
-    Replacement(String table, TableSchema schema, ReplaceOptions options, List<RowEncoder> encoders)
+    /** Reads all files once. {@code inferredLabelColumns} apply without --series-columns. */
+    Replacement(
+            String table,
+            TableSchema schema,
+            ReplaceOptions options,
+            List<Integer> inferredLabelColumns,
+            List<RowEncoder> encoders)
             throws IOException, SQLException, InterruptedException {
         this.table = table;
         this.schema = schema;
         this.options = options;
         List<String> names = schema.columns().stream().map(Column::name).toList();
-        labelColumns = options.seriesColumns.isEmpty()
-                ? encoders.stream()
-                        .flatMap(encoder -> LabelColumns.findLabelColumns(encoder, schema).stream())
-                        .distinct()
-                        .toList()
-                : options.seriesColumns.stream()
-                        .map(name -> ColumnNames.getIndex(names, name, table))
-                        .toList();
+        seriesColumns = options.seriesColumns.stream()
+                .map(name -> ColumnNames.getIndex(names, name, table))
+                .toList();
+        labelColumns = seriesColumns.isEmpty() ? inferredLabelColumns : seriesColumns;
         absentColumns = IntStream.range(0, names.size())
                 .filter(column ->
                         encoders.stream().anyMatch(encoder -> encoder.getSourceColumn(column) == ColumnMapping.ABSENT))
                 .boxed()
                 .toList();
-        if (!options.seriesColumns.isEmpty()
-                && labelColumns.stream()
-                        .anyMatch(column -> absentColumns.contains(column) || column == schema.timeColumnIndex())) {
+        if (seriesColumns.stream()
+                .anyMatch(column -> absentColumns.contains(column) || column == schema.timeColumnIndex())) {
             throw new InvalidInputException(
                     "--series-columns must name columns that every file has, other than the time column, but is %s",
                     options.seriesColumns);
         }
         ParallelEncoder.encodeFiles("Checking", encoders, this::addRows);
-        maxStep = allRows.getKeys().findMaxStep();
+        labelHashes = new SortedKeys(unsortedLabelHashes.build());
+        keys = new SortedKeys(unsortedKeys.build());
+        maxStep = keys.findMaxStep();
     }
 
     /** Returns the ranges to delete. */
     KeyRangeSet findRanges() {
         return options.replacesRange
                 ? getExtents()
-                : new KeyRangeSet(SortedKeys.joinClosestRanges(allRows.getKeys().findRuns(maxStep), MAX_RANGE_COUNT));
+                : new KeyRangeSet(SortedKeys.joinClosestRanges(keys.findRuns(maxStep), MAX_RANGE_COUNT));
     }
 
     /**
@@ -110,23 +121,22 @@ final class Replacement {
      */
     boolean isReplaced(CopyRow row) {
         long key = row.getKey();
-        Series series = seriesByLabel.get(row.selectFields(labelColumns));
-        Series scope = options.seriesColumns.isEmpty() ? allRows : series;
-        if (scope == null) {
+        Series series = seriesByIdentifier.get(row.selectFields(seriesColumns));
+        if (series == null) {
             return false;
         }
         if (options.replacesRange) {
-            return scope.files.stream()
+            return series.files.stream()
                     .map(file -> requireNonNull(extentsByFile.get(file)))
                     .anyMatch(extent -> extent.getMin() <= key && key <= extent.getMax());
         }
-        boolean isAtFileTime = scope.getKeys().contains(key);
+        boolean isAtFileTime = series.getKeys().contains(key);
         if (options.replacesTimes) {
             return isAtFileTime;
         }
         if (isAtFileTime) {
-            checkHasReplacement(row, series);
-        } else if (scope.getKeys().isBetweenNeighbors(key, maxStep)) {
+            checkHasReplacement(row);
+        } else if (series.getKeys().isBetweenNeighbors(key, maxStep)) {
             throw new InvalidInputException(
                     "--replace would mix two intervals: %s lies between two consecutive times of the files. To delete all rows from each file's earliest time to its latest, pass --replace-range; to keep the rows between the files' times, pass --replace-times",
                     describeRow(row));
@@ -134,7 +144,7 @@ final class Replacement {
         return isAtFileTime;
     }
 
-    private void checkHasReplacement(CopyRow row, @Nullable Series series) {
+    private void checkHasReplacement(CopyRow row) {
         for (int column : absentColumns) {
             if (row.fields().get(column) != null) {
                 throw new InvalidInputException(
@@ -142,13 +152,15 @@ final class Replacement {
                         quoteForMessage(row.formatField(column)), getColumnName(column), describeRow(row));
             }
         }
-        if (series == null || !series.getKeys().matchOccurrence(row.getKey())) {
-            String names = labelColumns.isEmpty() || !options.seriesColumns.isEmpty()
-                    ? "COLUMN,..."
-                    : getColumnName(labelColumns.getFirst());
+        if (!labelHashes.matchOccurrence(row.hashKeyAndFields(labelColumns))) {
+            // Naming only some of the labels could delete another series.
+            String names = labelColumns.stream()
+                    .filter(column -> seriesColumns.isEmpty() && !absentColumns.contains(column))
+                    .map(this::getColumnName)
+                    .collect(joining(","));
             throw new InvalidInputException(
-                    "--replace would also delete %s, which no row of the files replaces. If it belongs to another series, keep it by naming the columns that identify a series, such as %s; to delete all rows at the files' times, pass --replace-times",
-                    describeRow(row), formatOption("--series-columns", names));
+                    "--replace would also delete %s, which no row of the files matches. If it belongs to another series, keep it by naming the columns that identify a series, such as %s; if the files correct it, pass --replace-times, which deletes all rows at the files' times",
+                    describeRow(row), formatOption("--series-columns", names.isEmpty() ? "COLUMN,..." : names));
         }
     }
 
@@ -162,15 +174,16 @@ final class Replacement {
         DataInput input = ByteStreams.newDataInput(stream);
         while (stream.available() > 0) {
             CopyRow row = requireNonNull(CopyRow.readRow(input, schema));
-            Series series = seriesByLabel.computeIfAbsent(row.selectFields(labelColumns), _ -> new Series());
+            Series series = seriesByIdentifier.computeIfAbsent(row.selectFields(seriesColumns), _ -> new Series());
             series.files.add(file);
             if (!options.replacesRange) {
                 series.unsortedKeys.add(row.getKey());
-                allRows.unsortedKeys.add(row.getKey());
+                unsortedKeys.add(row.getKey());
+                unsortedLabelHashes.add(row.hashKeyAndFields(labelColumns));
                 rowCount++;
             }
         }
-        long byteCount = rowCount * BYTES_PER_ROW + (long) seriesByLabel.size() * BYTES_PER_LABEL;
+        long byteCount = rowCount * BYTES_PER_ROW + (long) seriesByIdentifier.size() * BYTES_PER_SERIES;
         if (byteCount > Runtime.getRuntime().maxMemory() || rowCount > Integer.MAX_VALUE / 2) {
             throw new InvalidInputException(
                     "the heap is too small to match more than %d rows with those of %s. Load fewer files at once, or raise -Xmx in ARIMADB_JAVA_OPTIONS; to delete all rows from each file's earliest time to its latest, pass --replace-range",

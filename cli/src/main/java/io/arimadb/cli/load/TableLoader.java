@@ -23,9 +23,9 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.PGCopyInputStream;
 
@@ -33,6 +33,10 @@ import org.postgresql.copy.PGCopyInputStream;
 record TableLoader(Client client, String table, TableSchema schema) {
     /** What a COPY stored. */
     record Totals(long rowCount, long nullCount) {}
+
+    private interface RowConsumer {
+        void accept(CopyRow row) throws IOException;
+    }
 
     private static final byte[] COPY_HEADER =
             "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
@@ -60,7 +64,9 @@ record TableLoader(Client client, String table, TableSchema schema) {
     /** Returns the number of rows deleted. The connection must be in REPEATABLE READ if {@code options} read stored rows. */
     long deleteReplacedRows(ReplaceOptions options, List<RowEncoder> encoders)
             throws IOException, SQLException, InterruptedException {
-        Replacement replacement = new Replacement(table, schema, options, encoders);
+        List<Integer> labelColumns =
+                options.infersLabelColumns() ? LabelColumns.findLabelColumns(schema, readNewestRows()) : List.of();
+        Replacement replacement = new Replacement(table, schema, options, labelColumns, encoders);
         KeyRangeSet ranges = replacement.findRanges();
         if (ranges.isEmpty()) {
             return 0;
@@ -75,7 +81,11 @@ record TableLoader(Client client, String table, TableSchema schema) {
                     new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(keptRows)));
             output.write(COPY_HEADER);
             for (KeyRange range : planScans(ranges)) {
-                copyStoredRows(range, row -> ranges.contains(row.getKey()) && !replacement.isReplaced(row), output);
+                readRows(formatSource(List.of(range)), row -> {
+                    if (ranges.contains(row.getKey()) && !replacement.isReplaced(row)) {
+                        row.writeTo(output);
+                    }
+                });
             }
             output.write(COPY_TRAILER);
             output.flush();
@@ -110,16 +120,25 @@ record TableLoader(Client client, String table, TableSchema schema) {
         return SortedKeys.joinClosestRanges(ranges.ranges(), 1 + rowCount / QUERY_COST_IN_ROWS);
     }
 
-    private void copyStoredRows(KeyRange range, Predicate<CopyRow> condition, DataOutputStream output)
-            throws IOException, SQLException {
-        String sql = "COPY (SELECT * " + formatSource(List.of(range)) + ") TO STDOUT (FORMAT binary)";
+    private List<CopyRow> readNewestRows() throws IOException, SQLException {
+        List<CopyRow> rows = new ArrayList<>();
+        readRows(
+                "FROM %s ORDER BY %s DESC LIMIT %s"
+                        .formatted(
+                                quoteIdentifier(table),
+                                quoteIdentifier(schema.getTimeColumn().name()),
+                                LabelColumns.getSampleSize(schema)),
+                rows::add);
+        return rows;
+    }
+
+    private void readRows(String source, RowConsumer consumer) throws IOException, SQLException {
+        String sql = "COPY (SELECT * " + source + ") TO STDOUT (FORMAT binary)";
         try (DataInputStream input = new DataInputStream(
                 new PGCopyInputStream(client.getCopyManager().copyOut(sql)))) {
             input.skipNBytes(COPY_HEADER.length);
             for (CopyRow row = CopyRow.readRow(input, schema); row != null; row = CopyRow.readRow(input, schema)) {
-                if (condition.test(row)) {
-                    row.writeTo(output);
-                }
+                consumer.accept(row);
             }
             input.transferTo(OutputStream.nullOutputStream());
         }

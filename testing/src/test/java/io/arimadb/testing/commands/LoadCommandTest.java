@@ -88,9 +88,9 @@ class LoadCommandTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"A, B", "101, 102.0"})
+    @CsvSource({"A, B", "101, 102.0", "1.5, 2.5", "'', 2.5"})
     void replaceKeepsSeriesThatFileLacks(String first, String second) throws Exception {
-        String table = "load_feeders_" + first;
+        String table = "load_feeders_" + first.replaceAll("\\W", "_");
         String options = "--table " + table + " --replace";
         String template = "ts,feeder,mw\n1,%1$s,%2$s\n2,%1$s,%3$s\n";
         loadFiles(options, template.formatted(first, 1, 2)).checkSuccess();
@@ -108,6 +108,45 @@ class LoadCommandTest {
         loadFiles(options + "-range --series-columns feeder", "ts,feeder,mw\n0,%1$s,0\n3,%1$s,9\n".formatted(first))
                 .checkSuccess();
         assertThat(readValues(table)).containsExactly(0.0, 7.0, 8.0, 9.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            simultaneous | 1,1.5,1;1,2.5,2;2,1.5,3;2,2.5,4 | 1,1.5,5;1,3.5,6
+            consecutive  | 1,1.5,1;2,1.5,2;3,2.5,3;4,2.5,4 | 1,2.5,5;2,2.5,6
+            alternating  | 1,1.5,1;2,2.5,2;3,1.5,3;4,2.5,4 | 2,1.5,5
+            integers     | 1,7,1;2,7,2;3,8,3;4,8,4         | 2,8,5;3,7,6
+            equal        | 1,1.5,0;2,1.5,0;3,1.5,0;4,1.5,0 | 1,2.5,0
+            missing      | 1,1.5,1;2,1.5,2;3,1.5,3;4,1.5,4 | 1,,5
+            booleans     | 1,true,1;2,true,2;3,true,3;4,true,4 | 1,false,5
+            dates        | 1,2024-01-30,1;2,2024-01-30,2;3,2024-01-30,3;4,2024-01-30,4 | 1,2024-01-31,5
+            """)
+    void replaceRefusesRowsWithAnotherIdentifier(String name, String storedRows, String fileRows) throws Exception {
+        String table = "load_identifiers_" + name;
+        String header = "ts,feeder,mw\n";
+        loadFiles("--time-column ts --table " + table, header + storedRows.replace(';', '\n'))
+                .checkSuccess();
+        List<Double> expectedValues = readValues(table);
+        assertRefusal(
+                loadFiles("--replace --table " + table, header + fileRows.replace(';', '\n')),
+                "--series-columns feeder");
+        assertThat(readValues(table)).hasSize(4).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void replaceCorrectsColumnsThatHoldReadings() throws Exception {
+        String options = "--table load_readings --replace";
+        String header = "ts,mw,temperature,limit\n";
+        String content = header + "1,1,20.5,9.5\n2,2,,9.5\n3,3,21.5,9.5\n";
+        loadFiles(options, content).checkSuccess();
+        assertThat(loadFiles(options, content).checkSuccess()).contains("Deleted 3 rows");
+        loadFiles(options, header + "2,20,22.5,9.5\n").checkSuccess();
+        assertThat(readValues("load_readings")).containsExactly(1.0, 20.0, 3.0);
+
+        String otherLimit = header + "3,30,21.5,8.5\n";
+        assertRefusal(loadFiles(options, otherLimit), "--replace-times");
+        loadFiles(options + "-times", otherLimit).checkSuccess();
+        assertThat(readValues("load_readings")).containsExactly(1.0, 20.0, 30.0);
     }
 
     @Test
