@@ -59,3 +59,18 @@ A search after a transaction spends its time on the workers, in this order: shor
 building the chunks. 8,000 random days touch nearly all of a table's 1,677 chunks, and a changed chunk computes its draws and all
 of its summaries again. Updating a summary by the difference of the changed rows would cost what the corrections cost, but its bits would depend on the
 history of writes. Summaries of smaller pieces of a chunk would keep the bits. Neither was built.
+
+## Scans and uncommitted sorts
+
+Found by reading, and checked by counts in tests, not by timings.
+
+| Cost | Cure |
+|---|---|
+| Each request of an aggregate, and each block of a scan, selected and encoded its own copy of the tombstones | `TombstoneSelector` gives them the shared message |
+| Each page of a scan carried that message, and its worker indexed it again | The message has an id, and a worker caches the index. A test's scan of 16 blocks sends it twice, once to each worker |
+| A worker listed the deleted ranges for every block, and searched the block for each | Blocks of one commit order share the list, and the search skips the ranges that lie between two rows |
+| A search used an uncommitted sorted block only if its range was unchanged, so 8,000 corrected days repeated the whole exchange | The block takes the commit order that its commit will give it, and later writes apply on top |
+
+The last is safe only while the snapshot still has every tombstone that is later than the sort. That holds while the compaction is open,
+or if the snapshot has all blocks that were sorted. Filtering a scan's rows on the coordinator would also bound the work, but a query on a
+few time ranges would then fetch whole blocks.

@@ -1,5 +1,6 @@
 package io.arimadb.storage;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.DoublePredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -18,6 +20,9 @@ import java.util.stream.IntStream;
 public final class Tombstones {
     public static final Tombstones EMPTY = new Tombstones(List.of());
 
+    /** The heap memory of an indexed tombstone, with its entry in the result of {@link #getDeletedKeys}. */
+    public static final long BYTES_PER_TOMBSTONE = 96;
+
     private static final int GROUP_SIZE = 128;
     private static final int SAMPLE_COUNT = 64;
 
@@ -25,6 +30,10 @@ public final class Tombstones {
     private final List<Tombstone> tombstones;
 
     private final CommitOrder[] latestOrdersByGroup;
+
+    /** The last result of {@link #getDeletedKeys} for a wide range. The blocks of an unsorted load all share it. */
+    private volatile Map.Entry<CommitOrder, KeyRangeSet> allDeletedKeys =
+            Map.entry(CommitOrder.LAST, KeyRangeSet.EMPTY);
 
     private Tombstones(List<Tombstone> disjoint) {
         tombstones = List.copyOf(disjoint);
@@ -102,11 +111,24 @@ public final class Tombstones {
 
     /** Returns ranges that, within {@code range}, are exactly the keys deleted from a block of {@code order}. */
     public KeyRangeSet getDeletedKeys(KeyRange range, CommitOrder order) {
-        return isEmpty()
-                ? KeyRangeSet.EMPTY
-                : new KeyRangeSet(streamLaterIndexes(range, order)
-                        .mapToObj(index -> tombstones.get(index).range())
-                        .toList());
+        if (isEmpty()) {
+            return KeyRangeSet.EMPTY;
+        }
+        if (2 * (findEndIndex(range) - findStartIndex(range)) <= size()) {
+            return collectDeletedKeys(range, order);
+        }
+        Map.Entry<CommitOrder, KeyRangeSet> entry = allDeletedKeys;
+        if (!entry.getKey().equals(order)) {
+            entry = Map.entry(order, collectDeletedKeys(KeyRange.ALL, order));
+            allDeletedKeys = entry;
+        }
+        return entry.getValue();
+    }
+
+    private KeyRangeSet collectDeletedKeys(KeyRange range, CommitOrder order) {
+        return new KeyRangeSet(streamLaterIndexes(range, order)
+                .mapToObj(index -> tombstones.get(index).range())
+                .toList());
     }
 
     /** Returns whether any key of {@code range} is deleted from a block of {@code order}. */
@@ -116,12 +138,21 @@ public final class Tombstones {
 
     /** Returns whether every key of {@code range} is deleted from a block of {@code order}. */
     public boolean deletesAll(KeyRange range, CommitOrder order) {
+        return deletesAll(tombstones, range, order);
+    }
+
+    /** As {@link #deletesAll(KeyRange, CommitOrder)}, for disjoint {@code tombstones} in key order. */
+    @VisibleForTesting
+    static boolean deletesAll(List<Tombstone> tombstones, KeyRange range, CommitOrder order) {
         // Clustering deletes an unsorted block's keys in ascending order, so the scan below would fail only at its end.
-        if (range.firstKey() < range.lastKey() && !deletesAll(new KeyRange(range.lastKey(), range.lastKey()), order)) {
+        if (range.firstKey() < range.lastKey()
+                && !deletesAll(tombstones, new KeyRange(range.lastKey(), range.lastKey()), order)) {
             return false;
         }
         long nextKey = range.firstKey();
-        for (int index = findStartIndex(range); index < size(); index++) {
+        for (int index = KeyRange.findStartIndex(Lists.transform(tombstones, Tombstone::range), range);
+                index < tombstones.size();
+                index++) {
             Tombstone tombstone = tombstones.get(index);
             if (tombstone.range().firstKey() > nextKey
                     || !tombstone.commitOrder().isAfter(order)) {

@@ -2,10 +2,13 @@ package io.arimadb.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -55,6 +58,36 @@ class TombstonesTest {
 
         assertThat(coarse.ranges()).hasSize(10);
         assertThat(keys.ranges()).allMatch(coarse::encloses);
+    }
+
+    @Example
+    void blockWithALiveLastKeySkipsTheReplacedRanges() {
+        CommitOrder order = new CommitOrder(2, 0);
+        AtomicInteger readCount = new AtomicInteger();
+        List<Tombstone> replaced =
+                Lists.transform(LongStream.range(0, 10_000).boxed().toList(), key -> {
+                    readCount.incrementAndGet();
+                    return new Tombstone(new KeyRange(key, key), order);
+                });
+
+        assertThat(Tombstones.deletesAll(replaced, new KeyRange(0, 10_000), CommitOrder.FIRST))
+                .isFalse();
+        assertThat(readCount).hasValueLessThan(20);
+        assertThat(Tombstones.deletesAll(replaced, new KeyRange(0, 9_999), CommitOrder.FIRST))
+                .isTrue();
+    }
+
+    @Example
+    void blocksOfOneLoadShareTheirDeletedKeys() {
+        Tombstones index = Tombstones.of(LongStream.range(0, 100)
+                .mapToObj(key -> new Tombstone(new KeyRange(2 * key, 2 * key), new CommitOrder(2, 0)))
+                .toList());
+
+        assertThat(index.getDeletedKeys(new KeyRange(3, 190), CommitOrder.FIRST))
+                .isSameAs(index.getDeletedKeys(new KeyRange(7, 197), CommitOrder.FIRST));
+        assertThat(index.getDeletedKeys(new KeyRange(7, 197), new CommitOrder(3, 0))
+                        .ranges())
+                .isEmpty();
     }
 
     private static KeyRange drawRange(Random random, long firstKey, int maxLength) {

@@ -1,25 +1,23 @@
 package io.arimadb.coordinator.chunk;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TombstoneSelector;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** The blocks of a snapshot that can have visible rows with some keys, grouped by their live replicas. Immutable. */
 public final class BlockSources {
@@ -52,18 +50,13 @@ public final class BlockSources {
 
     /** Returns selections of one source each, which share each group's blocks between its replicas. */
     public List<Selection> splitBetweenReplicas() {
-        List<BlockEntry> allBlocks =
-                blocksByReplicas.values().stream().flatMap(List::stream).toList();
-        Supplier<TombstonesMessage> allTombstones =
-                Suppliers.memoize(() -> BlockMessages.toMessage(snapshot.selectTombstones(allBlocks, keys)));
+        TombstoneSelector tombstones = new TombstoneSelector(snapshot, keys);
         List<Selection> selections = new ArrayList<>();
         blocksByReplicas.forEach((replicas, blocks) -> {
             for (List<BlockEntry> share : Lists.partition(blocks, Math.ceilDiv(blocks.size(), replicas.size()))) {
                 selections.add(new Selection(
                         List.of(toMessage(orderReplicas(replicas, selections.size()), share)),
-                        share.stream().anyMatch(this::overlapsMostTombstones)
-                                ? allTombstones.get()
-                                : BlockMessages.toMessage(snapshot.selectTombstones(share, keys))));
+                        tombstones.selectTombstones(share)));
             }
         });
         return selections;
@@ -93,12 +86,6 @@ public final class BlockSources {
                 sources,
                 readerId * sources.size() / Math.max(1, workers.getLiveWorkers().size()));
         return new Selection(sources, BlockMessages.toMessage(snapshot.selectTombstones(selected, ranges)));
-    }
-
-    /** Selections with such a block share one message, so that memory does not grow as their count times its size. */
-    private boolean overlapsMostTombstones(BlockEntry block) {
-        Tombstones tombstones = snapshot.tombstones();
-        return 2 * tombstones.estimateCount(block.keyRange(), block.commitOrder()) > tombstones.size();
     }
 
     private BlockSource addRelay(BlockSource source, int readerId) {

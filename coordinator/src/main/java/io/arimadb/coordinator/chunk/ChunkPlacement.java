@@ -138,6 +138,7 @@ final class ChunkPlacement {
 
     /** Records the chunks that the worker of {@code assignment} has loaded. */
     void addHolder(SeriesContext context, Assignment assignment, List<LoadedChunk> loadedChunks) {
+        context.endStall();
         Map<ChunkId, Chunk> chunksById = Maps.uniqueIndex(assignment.absentChunks, chunk -> chunk.id);
         synchronized (registry) {
             for (LoadedChunk loaded : loadedChunks) {

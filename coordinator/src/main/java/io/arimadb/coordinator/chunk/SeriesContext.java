@@ -7,6 +7,7 @@ import io.arimadb.rpc.scheduler.RetryPolicy;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** On whose behalf chunks are built and processed. Thread-safe. */
 public final class SeriesContext {
@@ -16,6 +17,9 @@ public final class SeriesContext {
     private final Consumer<SeriesPhase> phaseListener;
     private final LongAdder bytesRedistributed = new LongAdder();
     private volatile SeriesPhase phase = SeriesPhase.Step.PLANNING;
+
+    /** The time since the table's sort last advanced, until a chunk has been built. */
+    private volatile Supplier<Duration> stallDuration = () -> Duration.ZERO;
 
     public SeriesContext(
             TableSnapshot snapshot, UserIdentity owner, Duration waitTimeout, Consumer<SeriesPhase> phaseListener) {
@@ -45,6 +49,9 @@ public final class SeriesContext {
                 .withListener(new RetryPolicy.OutageListener() {
                     @Override
                     public void onFailure(ArimadbException failure) {
+                        if (stallDuration.get().compareTo(waitTimeout) > 0) {
+                            throw createTimeoutError(failure);
+                        }
                         phaseListener.accept(new SeriesPhase.WaitingForWorkers(failure.getMessage()));
                     }
 
@@ -71,5 +78,14 @@ public final class SeriesContext {
 
     void addBytesRedistributed(long byteCount) {
         bytesRedistributed.add(byteCount);
+    }
+
+    /** Makes a failure final once {@code duration} exceeds the wait timeout, unless {@link #endStall} is called first. */
+    void startStall(Supplier<Duration> duration) {
+        stallDuration = duration;
+    }
+
+    void endStall() {
+        stallDuration = () -> Duration.ZERO;
     }
 }

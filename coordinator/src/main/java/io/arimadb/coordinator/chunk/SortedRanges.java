@@ -1,11 +1,17 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Clock;
+import io.arimadb.rpc.scheduler.RetryPolicy;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
@@ -29,6 +35,11 @@ import java.util.function.Predicate;
  * before they are replicated or committed, so the two share one exchange. Thread-safe.
  */
 public final class SortedRanges {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** The first batch of a cold worker can take several seconds. */
+    private static final Duration STALL_REPORT_DELAY = Duration.ofSeconds(10);
+
     private final Function<TableSnapshot, ListenableFuture<?>> sortStarter;
     private final Map<Long, Sort> sortsByTableId = new ConcurrentHashMap<>();
     private final Map<Long, IntSupplier> progressByTableId = new ConcurrentHashMap<>();
@@ -37,10 +48,19 @@ public final class SortedRanges {
     /**
      * The blocks that a compaction has sorted.
      *
-     * @param blocks each has all rows that {@code base} has in its range
+     * @param blocks at least one; each has all rows that {@code base} has in its range
+     * @param emptyRanges ranges in which {@code base} has no row
      * @param unclaimedBytes the bytes of the exchange, until a search reports them as its own
      */
-    public record Sort(TableSnapshot base, Map<KeyRange, WrittenBlock> blocks, AtomicLong unclaimedBytes) {}
+    public record Sort(
+            TableSnapshot base,
+            Map<KeyRange, WrittenBlock> blocks,
+            List<KeyRange> emptyRanges,
+            AtomicLong unclaimedBytes) {
+        public long getTransactionId() {
+            return blocks.values().iterator().next().getId().getTransactionId();
+        }
+    }
 
     /** {@code sortStarter} returns a future that succeeds once the table's sort is added, or will not be. */
     public SortedRanges(Function<TableSnapshot, ListenableFuture<?>> sortStarter) {
@@ -77,7 +97,7 @@ public final class SortedRanges {
         waitWhileAdvancing(
                 scheduler,
                 sortStarter.apply(context.getSnapshot()),
-                context.getRetryPolicy().timeout(),
+                context,
                 () -> progressByTableId.getOrDefault(tableId, () -> 0).getAsInt());
         Sort sort = sortsByTableId.get(tableId);
         if (sort != null) {
@@ -86,47 +106,95 @@ public final class SortedRanges {
     }
 
     /**
-     * Returns when {@code sortEnd} is done, or {@code progress} has not changed for {@code timeout}. A search that left a
-     * running sort would start a second exchange beside it.
+     * Returns when {@code sortEnd} is done, or {@code progress} has not changed for the timeout of {@code context}. A search
+     * that left a running sort would start a second exchange beside it. The time since the last progress counts towards
+     * the timeout of the builds that follow.
      */
     static void waitWhileAdvancing(
-            Scheduler scheduler, ListenableFuture<?> sortEnd, Duration timeout, IntSupplier progress) {
-        int earlierProgress;
-        do {
-            earlierProgress = progress.getAsInt();
-            scheduler.await(scheduler.startTimeout(sortEnd, timeout));
-        } while (!sortEnd.isDone() && progress.getAsInt() != earlierProgress);
+            Scheduler scheduler, ListenableFuture<?> sortEnd, SeriesContext context, IntSupplier progress) {
+        Clock clock = scheduler.getClock();
+        RetryPolicy policy = context.getRetryPolicy();
+        Duration reportDelay =
+                Comparators.min(STALL_REPORT_DELAY, policy.timeout().dividedBy(2));
+        int sortedCount = progress.getAsInt();
+        long progressNanos = clock.getNanos();
+        boolean isReported = false;
+        Duration stall = Duration.ZERO;
+        while (!sortEnd.isDone() && stall.compareTo(policy.timeout()) < 0) {
+            scheduler.await(scheduler.startTimeout(sortEnd, Comparators.min(POLL_INTERVAL, reportDelay)));
+            int latestCount = progress.getAsInt();
+            long nowNanos = clock.getNanos();
+            if (latestCount != sortedCount) {
+                sortedCount = latestCount;
+                progressNanos = nowNanos;
+            }
+            stall = Duration.ofNanos(nowNanos - progressNanos);
+            if (isReported != (stall.compareTo(reportDelay) >= 0)) {
+                isReported = !isReported;
+                if (isReported) {
+                    policy.listener()
+                            .onFailure(new ArimadbException(
+                                    ErrorCode.UNAVAILABLE,
+                                    "the sort of table \"%s\" is not advancing"
+                                            .formatted(context.getSnapshot().name())));
+                } else {
+                    policy.listener().onRecovery();
+                }
+            }
+        }
+        if (isReported) {
+            policy.listener().onRecovery();
+        }
+        long stallStartNanos = progressNanos;
+        context.startStall(() -> Duration.ofNanos(clock.getNanos() - stallStartNanos));
     }
 
-    /** Returns the blocks of {@code snapshot}, with a sorted block in place of each range that has the same rows in both. */
-    BlockLayout getLayout(TableSnapshot snapshot, ChunkCluster cluster) {
+    /**
+     * Returns the blocks of {@code snapshot}, with sorted blocks in place of the rows that they copy. They are ordered as
+     * their commit will order them, so later writes apply on top. If the snapshot may have lost track of those writes,
+     * only the ranges without any are replaced.
+     */
+    public BlockLayout getLayout(TableSnapshot snapshot, ChunkCluster cluster) {
         CatalogState state = cluster.catalog().getLocalState();
         Sort sort = sortsByTableId.get(snapshot.id());
         if (sort == null) {
             return BlockLayout.of(snapshot, state);
         }
-        KeyRangeSet changedKeys = snapshot.getRangesThatDiffer(sort.base);
-        CommitOrder order = new CommitOrder(snapshot.version(), Long.MAX_VALUE);
+        boolean isOpen = state.isTransactionOpen(sort.getTransactionId());
+        // An open compaction keeps every tombstone, and so does each earlier block that it overlaps.
+        boolean hasLaterWrites = snapshot.version() > sort.base.version()
+                && (isOpen
+                        || snapshot.blocksById()
+                                .keySet()
+                                .containsAll(sort.base.blocksById().keySet()));
+        KeyRangeSet skippedKeys = hasLaterWrites ? KeyRangeSet.EMPTY : snapshot.getRangesThatDiffer(sort.base);
+        CommitOrder order = new CommitOrder((hasLaterWrites ? sort.base : snapshot).version(), Long.MAX_VALUE);
         Map<BlockId, BlockEntry> blocks = new HashMap<>();
         Map<BlockId, List<Integer>> replicas = new HashMap<>();
         // A sorted block has no other replica to hedge on yet, whereas the blocks that it replaces do.
         Predicate<Integer> isResponsive = cluster.getWorkers()::isPreferred;
-        List<Tombstone> replaced = new ArrayList<>();
+        List<KeyRange> replaced = new ArrayList<>(sort.emptyRanges);
+        replaced.removeIf(skippedKeys::overlaps);
         sort.blocks.forEach((range, block) -> {
             BlockEntry entry = CatalogMessages.toBlockEntry(block, order);
-            List<Integer> workerIds = state.isTransactionOpen(entry.id().transactionId())
-                    ? block.getReplicaWorkerIdsList()
-                    : state.getReplicas(entry.id());
-            if (!changedKeys.overlaps(range) && workerIds.stream().anyMatch(isResponsive)) {
+            List<Integer> workerIds = isOpen ? block.getReplicaWorkerIdsList() : state.getReplicas(entry.id());
+            if (!skippedKeys.overlaps(range) && workerIds.stream().anyMatch(isResponsive)) {
                 blocks.put(entry.id(), entry);
                 replicas.put(entry.id(), workerIds);
-                replaced.add(new Tombstone(range, order));
+                replaced.add(range);
             }
         });
+        KeyRangeSet replacedKeys = new KeyRangeSet(replaced);
+        // Each reader would otherwise scan the tombstones to learn that such a block has no visible row.
+        List<BlockId> hiddenIds = snapshot.getBlocks().stream()
+                .filter(block -> order.isAfter(block.commitOrder()) && replacedKeys.encloses(block.keyRange()))
+                .map(BlockEntry::id)
+                .toList();
         return new BlockLayout(
                 snapshot.withManifest(
-                        snapshot.blocksById().plusAll(blocks),
-                        snapshot.tombstones().plus(replaced)),
+                        snapshot.blocksById().minusAll(hiddenIds).plusAll(blocks),
+                        snapshot.tombstones()
+                                .plus(Lists.transform(replacedKeys.ranges(), range -> new Tombstone(range, order)))),
                 id -> replicas.getOrDefault(id, state.getReplicas(id)));
     }
 }

@@ -2,7 +2,10 @@ package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -58,5 +61,16 @@ record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirector
                         .getStatus(workerId)
                         .filter(worker -> worker.hasKeptBlocksSince(earlier.get(workerId)))
                         .isPresent());
+    }
+
+    /** Throws {@code UNDEFINED_TABLE} if the table of {@code base} was dropped, or has none of its blocks any more. */
+    void checkRowsExist(TableSnapshot base) {
+        if (catalog.getLocalState()
+                .findTable(base.name())
+                .filter(table -> table.id() == base.id()
+                        && base.blocksById().keySet().stream().anyMatch(table.blocksById()::containsKey))
+                .isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNDEFINED_TABLE, "the table was dropped or truncated");
+        }
     }
 }

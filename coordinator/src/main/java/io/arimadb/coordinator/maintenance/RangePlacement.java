@@ -16,7 +16,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -133,28 +132,16 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
     }
 
     private Map<Integer, List<TableRange>> selectFittingRanges(Map<Integer, List<TableRange>> assigned) {
-        Map<Integer, Double> freeBytes = new HashMap<>();
-        workers.forEach(worker -> freeBytes.put(worker.id(), getUsableBytes(worker)));
-        double bytesPerRow = estimateRowBytes();
-        double totalBytes = bytesPerRow
-                * assigned.values().stream()
+        DiskLedger ledger = new DiskLedger(
+                this,
+                assigned.values().stream()
                         .flatMap(List::stream)
-                        .mapToDouble(TableRange::rowCount)
-                        .sum();
-        // Choosing the replicas takes time in proportion to the square of the worker count.
-        if (workers.size() >= state.getReplicationFactor() && Collections.min(freeBytes.values()) >= totalBytes) {
-            return assigned;
-        }
+                        .mapToLong(TableRange::rowCount)
+                        .sum());
         Map<Integer, List<TableRange>> fitting = new TreeMap<>();
         assigned.forEach((workerId, ranges) -> {
-            Map<List<Integer>, List<Integer>> replicasByBase = new HashMap<>();
             for (TableRange range : ranges) {
-                List<Integer> replicas = replicasByBase.computeIfAbsent(
-                        range.getWorkerIds(state),
-                        _ -> chooseTarget(new BlockId(0, 0), range, workerId, 0).getReplicaWorkerIdsList());
-                double byteCount = bytesPerRow * range.rowCount();
-                if (replicas.stream().allMatch(id -> freeBytes.getOrDefault(id, 0.0) >= byteCount)) {
-                    replicas.forEach(id -> freeBytes.merge(id, -byteCount, Double::sum));
+                if (ledger.tryReserve(workerId, range)) {
                     fitting.computeIfAbsent(workerId, _ -> new ArrayList<>()).add(range);
                 }
             }
@@ -162,11 +149,11 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
         return fitting;
     }
 
-    private double estimateRowBytes() {
+    double estimateRowBytes() {
         return (double) table.sumStoredBytes() / table.sumStoredRows();
     }
 
-    private static double getUsableBytes(WorkerStatus worker) {
+    static double getUsableBytes(WorkerStatus worker) {
         return worker.getFreeDiskBytes() - MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes();
     }
 }

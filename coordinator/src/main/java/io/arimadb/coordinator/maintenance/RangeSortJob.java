@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ final class RangeSortJob implements Job {
     /** A worker keeps its ranges through failures for this long. A source may be the cause, and the placement is lasting. */
     private static final long FAILURE_TOLERANCE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    private final MaintenanceContext context;
     private final ChunkCluster cluster;
     private final TableSnapshot table;
     private final long transactionId;
@@ -56,6 +58,7 @@ final class RangeSortJob implements Job {
     private final List<Integer> plannedWorkerIds = new ArrayList<>();
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentSkipListMap<>();
     private final Set<Integer> placedWorkerIds;
+    private final DiskLedger ledger;
     private final BatchSizer sizer;
     /** The time from which each worker that failed or straggled gets no ranges, until it completes an attempt. */
     private final Map<Integer, Long> exclusionNanosByWorker = new HashMap<>();
@@ -67,21 +70,24 @@ final class RangeSortJob implements Job {
     private long finishedNanos;
 
     RangeSortJob(
-            ChunkCluster cluster,
-            TableSnapshot table,
+            MaintenanceContext context,
+            RangePlacement targets,
             long transactionId,
             Map<Integer, List<TableRange>> rangesByWorker) {
-        this.cluster = cluster;
-        this.table = table;
+        this.context = context;
+        cluster = context.getChunkCluster();
+        table = targets.table();
         this.transactionId = transactionId;
         rowBytes = ClusteringPlanner.estimateRowBytes(table);
         rangesByWorker.forEach((workerId, assigned) -> {
             ranges.addAll(assigned);
             plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));
         });
+        long rowCount = ranges.stream().mapToLong(TableRange::rowCount).sum();
+        ledger = new DiskLedger(targets, rowCount);
+        rangesByWorker.forEach((workerId, assigned) -> assigned.forEach(range -> ledger.tryReserve(workerId, range)));
         placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
-        sizer = new BatchSizer(
-                rowBytes * ranges.stream().mapToLong(TableRange::rowCount).sum(), rangesByWorker.size());
+        sizer = new BatchSizer(rowBytes * rowCount, rangesByWorker.size());
     }
 
     /** Returns the blocks that have been sorted so far, in key order, each with its one replica. */
@@ -112,6 +118,7 @@ final class RangeSortJob implements Job {
 
     @Override
     public List<SortAttempt> assignTasks(List<Integer> indexes, JobState state) {
+        context.checkRowsExist(table);
         Map<Integer, WorkerStatus> workers = new TreeMap<>();
         cluster.membership().getWorkers().stream()
                 .filter(worker -> worker.isWritable()
@@ -136,10 +143,10 @@ final class RangeSortJob implements Job {
         for (WorkerStatus worker : workers.values()) {
             Deque<Integer> queue = queues.getOrDefault(worker.id(), new ArrayDeque<>());
             while (!queue.isEmpty() && sizer.hasRoom(worker.id(), worker.coreCount())) {
-                attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue), sources));
+                attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue, _ -> true), sources));
             }
         }
-        // The placement leaves out the workers that have no disk room.
+        // A small table stays on the workers that it was placed on.
         boolean hasPlacedWorker = !Collections.disjoint(workers.keySet(), placedWorkerIds);
         for (WorkerStatus worker : workers.values()) {
             if ((placedWorkerIds.contains(worker.id()) || !hasPlacedWorker)
@@ -151,9 +158,16 @@ final class RangeSortJob implements Job {
                                 || ranges.get(queue.getValue().getLast()).isUnsorted())
                         .map(Map.Entry::getValue)
                         .max(Comparator.comparingInt(Deque::size))
-                        .ifPresent(queue -> attempts.add(
-                                new SortAttempt(worker.id(), takeBatch(worker.id(), queue.reversed()), current)));
+                        .map(queue -> takeBatch(
+                                worker.id(), queue.reversed(), range -> ledger.tryReserve(worker.id(), range)))
+                        .filter(batch -> !batch.isEmpty())
+                        .ifPresent(batch -> attempts.add(new SortAttempt(worker.id(), batch, current)));
             }
+        }
+        if (attempts.isEmpty() && state.getTimelyWorkerCount() == 0) {
+            exclusionNanosByWorker.clear();
+            state.postponeAssignment(new ArimadbException(
+                    ErrorCode.DISK_FULL, "no live worker has the disk space for the remaining ranges"));
         }
         return attempts;
     }
@@ -162,16 +176,19 @@ final class RangeSortJob implements Job {
         return cluster.getScheduler().getClock().getNanos();
     }
 
-    private List<Integer> takeBatch(int workerId, Deque<Integer> queue) {
+    /** Removes a batch from the head of {@code queue}. It ends before the first range that {@code reserver} refuses. */
+    private List<Integer> takeBatch(int workerId, Deque<Integer> queue, Predicate<TableRange> reserver) {
         long batchBytes = sizer.getBatchBytes(workerId);
         List<Integer> batch = new ArrayList<>();
         long rowCount = 0;
-        do {
-            rowCount += ranges.get(queue.getFirst()).rowCount();
+        while (!queue.isEmpty() && batch.size() < MAX_BATCH_RANGE_COUNT) {
+            TableRange range = ranges.get(queue.getFirst());
+            rowCount += range.rowCount();
+            if ((!batch.isEmpty() && rowCount * rowBytes > batchBytes) || !reserver.test(range)) {
+                break;
+            }
             batch.add(queue.removeFirst());
-        } while (!queue.isEmpty()
-                && batch.size() < MAX_BATCH_RANGE_COUNT
-                && (rowCount + ranges.get(queue.getFirst()).rowCount()) * rowBytes <= batchBytes);
+        }
         Collections.sort(batch);
         return batch;
     }

@@ -98,8 +98,7 @@ record TableClusterer(
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
         RangePlacement targets = createPlacement(table, context.listWritableWorkers())
                 .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
-        RangeSortJob job =
-                new RangeSortJob(context.getChunkCluster(), table, transactionId, assignRanges(table, planner));
+        RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignRanges(table, planner));
         Runnable untrackAction = sortedRanges.trackProgress(table.id(), job::getSortedCount);
         try {
             context.getScheduler().runJob(job, RETRY_POLICY);
@@ -110,9 +109,14 @@ record TableClusterer(
             untrackAction.run();
         }
         Metrics.counter("arimadb.clustering.fetched.bytes").increment((double) job.getFetchedByteCount());
-        shareSort(table, job);
+        List<KeyRange> emptyRanges = planner.getRanges().stream()
+                .filter(range -> range.rowCount() == 0)
+                .map(TableRange::keys)
+                .toList();
+        shareSort(table, job, emptyRanges);
         sortListener.run();
         Map<TableRange, WrittenBlock> blocks = replicateBlocks(targets, job.getSortedBlocks());
+        context.checkRowsExist(table);
         blocks.values().removeIf(isIntact.negate());
         if (blocks.isEmpty() && job.getTaskCount() > 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no range was sorted and replicated");
@@ -124,15 +128,14 @@ record TableClusterer(
         LOGGER.info("Clustered {} of {} ranges of table {}", blocks.size(), job.getTaskCount(), table);
         // The empty ranges count as rewritten, or a block that spans one would never be retired.
         List<KeyRange> replacedKeys = Stream.concat(
-                        planner.getRanges().stream().filter(range -> range.rowCount() == 0), blocks.keySet().stream())
-                .map(TableRange::keys)
+                        emptyRanges.stream(), blocks.keySet().stream().map(TableRange::keys))
                 .toList();
         return CatalogCommands.replaceRanges(
                 transactionId, table, new KeyRangeSet(replacedKeys), List.copyOf(blocks.values()));
     }
 
     /** A range that was clustered already is built as cheaply from its base block. */
-    private void shareSort(TableSnapshot table, RangeSortJob job) {
+    private void shareSort(TableSnapshot table, RangeSortJob job, List<KeyRange> emptyRanges) {
         Map<KeyRange, WrittenBlock> blocks = new LinkedHashMap<>();
         job.getSortedBlocks().forEach((range, block) -> {
             if (range.isUnsorted()) {
@@ -140,32 +143,35 @@ record TableClusterer(
             }
         });
         if (!blocks.isEmpty()) {
-            SortedRanges.Sort sort = new SortedRanges.Sort(table, blocks, new AtomicLong(job.getFetchedByteCount()));
+            SortedRanges.Sort sort =
+                    new SortedRanges.Sort(table, blocks, emptyRanges, new AtomicLong(job.getFetchedByteCount()));
             sortedRanges.addSort(sort);
-            removeWhenClosed(sort, blocks.values().iterator().next().getId().getTransactionId(), false);
+            removeWhenClosed(sort, false);
         }
     }
 
-    private void removeWhenClosed(SortedRanges.Sort sort, long transactionId, boolean wasClosed) {
+    private void removeWhenClosed(SortedRanges.Sort sort, boolean wasClosed) {
         if (wasClosed) {
             sortedRanges.removeSort(sort);
         } else {
-            boolean isClosed = !context.catalog().getLocalState().isTransactionOpen(transactionId);
+            boolean isClosed = !context.catalog().getLocalState().isTransactionOpen(sort.getTransactionId());
             context.getScheduler()
                     .getClock()
                     .startTimer(SORT_RETENTION.toNanos())
                     .addListener(
-                            () -> removeWhenClosed(sort, transactionId, isClosed),
+                            () -> removeWhenClosed(sort, isClosed),
                             context.getScheduler().getExecutor());
         }
     }
 
-    private void yieldToSearches(long byteCount) {
+    private void yieldToSearches(TableSnapshot table, long byteCount) {
         Clock clock = context.getScheduler().getClock();
         long endNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(1) / BUSY_BYTES_PER_SECOND * byteCount;
+        context.checkRowsExist(table);
         for (long remainingNanos;
                 sortedRanges.hasOpenSeries() && (remainingNanos = endNanos - clock.getNanos()) > 0; ) {
             context.getScheduler().await(clock.startTimer(Math.min(remainingNanos, POLL_NANOS)));
+            context.checkRowsExist(table);
         }
     }
 
@@ -189,13 +195,15 @@ record TableClusterer(
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         try {
             // The search that waited for the sort goes first: even paced copies take a fifth of a worker's core.
-            yieldToSearches(sorted.stream()
-                            .mapToLong(entry -> entry.getValue().getByteCount())
-                            .sum()
-                    / 2);
+            yieldToSearches(
+                    ranges.table(),
+                    sorted.stream()
+                                    .mapToLong(entry -> entry.getValue().getByteCount())
+                                    .sum()
+                            / 2);
             for (Map.Entry<TableRange, WrittenBlock> entry : sorted) {
                 WrittenBlock block = entry.getValue();
-                yieldToSearches(block.getByteCount());
+                yieldToSearches(ranges.table(), block.getByteCount());
                 BlockId id = BlockMessages.fromMessage(block.getId());
                 double position = (double) replicated.size() / sorted.size();
                 replicated.put(
@@ -214,6 +222,7 @@ record TableClusterer(
             }
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
+            context.checkRowsExist(ranges.table());
             LOGGER.info("Cannot replicate a sorted block of table {} now: {}", ranges.table(), e.getMessage());
         }
         return replicated;

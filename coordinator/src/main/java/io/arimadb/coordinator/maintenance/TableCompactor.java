@@ -266,7 +266,10 @@ final class TableCompactor implements AutoCloseable {
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             LOGGER.info("Cannot compact table {} now: {}", table, e.getMessage());
-            failedIds.add(table.id());
+            // The rows that replace those of a truncated table need not wait.
+            if (e.getCode() != ErrorCode.UNDEFINED_TABLE) {
+                failedIds.add(table.id());
+            }
             return Optional.empty();
         }
     }

@@ -98,7 +98,7 @@ final class BlockScan {
         ScanBlockRequest pageRequest =
                 request.setLimit((int) Math.max(1, rowCount)).build();
         nextPage = new FutureTask<>(() -> Blocking.callWithPermit(fetchPermits, () -> {
-            ScanBlockResponse response = reader.readBlock(block, stub -> stub.scanBlock(pageRequest));
+            ScanBlockResponse response = reader.scanBlock(block, pageRequest);
             return new Page(
                     RowBatchCodec.decode(response.getRows().toByteArray()),
                     response.getNextOffset(),

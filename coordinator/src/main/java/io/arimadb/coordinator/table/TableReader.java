@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.coordinator.catalog.TombstoneSelector;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
@@ -15,10 +18,15 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Reads some keys of a snapshot's blocks. Thread-safe. */
 final class TableReader {
+    /** Fewer tombstones cost less to send than the call that finds them missing. */
+    private static final int MIN_CACHED_TOMBSTONE_COUNT = 256;
+
     private final TableSnapshot table;
     private final KeyRangeSet keys;
     private final KeyRange range;
@@ -26,6 +34,12 @@ final class TableReader {
     private final Function<BlockId, List<Integer>> replicaFinder;
     /** The table, with the keys that are not to be read deleted from every block. */
     private final TableSnapshot masked;
+
+    private final TombstoneSelector tombstones;
+
+    /** Names the shared message of {@link #tombstones} in the workers' caches. */
+    private final Supplier<String> tombstonesId =
+            Suppliers.memoize(() -> UUID.randomUUID().toString());
 
     /**
      * Creates a reader of {@code keys}, which must not be empty.
@@ -44,6 +58,7 @@ final class TableReader {
                 table.tombstones()
                         .select(keys, CommitOrder.FIRST)
                         .plus(Lists.transform(keys.subtractFrom(range), gap -> new Tombstone(gap, CommitOrder.LAST))));
+        tombstones = new TombstoneSelector(masked, KeyRangeSet.of(range));
     }
 
     TableSnapshot getTable() {
@@ -86,7 +101,22 @@ final class TableReader {
 
     /** Returns what hides, within {@link #getRange}, the rows of {@code blocks} that are deleted or not to be read. */
     TombstonesMessage selectTombstones(List<BlockEntry> blocks) {
-        return BlockMessages.toMessage(masked.selectTombstones(blocks, KeyRangeSet.of(range)));
+        return tombstones.selectTombstones(blocks);
+    }
+
+    /** Runs {@code request} on {@code block}. A long message of tombstones that blocks share goes to each worker once. */
+    ScanBlockResponse scanBlock(BlockEntry block, ScanBlockRequest request) {
+        if (request.getTombstones().getVersionsCount() < MIN_CACHED_TOMBSTONE_COUNT
+                || !tombstones.needsSharedMessage(block)) {
+            return readBlock(block, stub -> stub.scanBlock(request));
+        }
+        ScanBlockRequest named =
+                request.toBuilder().setTombstonesId(tombstonesId.get()).build();
+        return readBlock(block, stub -> {
+            ScanBlockResponse response =
+                    stub.scanBlock(named.toBuilder().clearTombstones().build());
+            return response.getFoundTombstones() ? response : stub.scanBlock(named);
+        });
     }
 
     /** A failure names the block's keys, which its owner needs in order to delete and reload a lost range. */

@@ -1,10 +1,20 @@
 package io.arimadb.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BlockLayout;
+import io.arimadb.coordinator.chunk.BlockSources;
+import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.LoggedTransactions;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
@@ -17,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusteringTest extends MaintenanceTestBase {
     private static final int CHUNK_ROWS = 1024;
@@ -131,6 +143,93 @@ class ClusteringTest extends MaintenanceTestBase {
                 .map(Set::copyOf)
                 .containsExactlyInAnyOrder(Set.of(1), Set.of(2));
         assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
+    }
+
+    @Test
+    void workerTakesNoRangesBeyondItsDiskSpace() throws IOException {
+        startCluster(1, 1, CHUNK_ROWS);
+        insertShuffledKeys();
+        TableSnapshot loaded = getTable();
+        cluster.stopWorker(1);
+        // Clustering may use 0.8 * 2 - 1 times the table's size, which is 9 of its 16 ranges.
+        cluster.startWorker(1, 2 * loaded.sumStoredBytes());
+        cluster.addWorker();
+        cluster.setPaused(2, true);
+
+        compactor.compactTable(loaded);
+
+        assertThat(cluster.listBlocks(1)).hasSizeBetween(8 + 8, 8 + 9);
+        assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsThatAreGoneAreNotReplicated(boolean isDropped) throws IOException {
+        startCluster(2, 2, CHUNK_ROWS);
+        insertShuffledKeys();
+        Runnable removal = () -> commit(
+                isDropped
+                        ? transaction -> transaction.dropTable(TABLE)
+                        : transaction -> transaction.truncateTable(TABLE));
+
+        assertThatThrownBy(() -> clusterer.clusterRanges(beginCompaction(), getTable(), removal))
+                .hasMessageContaining("dropped or truncated");
+
+        assertThat(cluster.listBlocks(1).size() + cluster.listBlocks(2).size()).isEqualTo(2 * 8 + 16);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctionAppliesOnTopOfAnUncommittedSort(boolean isCommittedLater) throws IOException {
+        startCluster(2, 2, CHUNK_ROWS);
+        insertShuffledKeys();
+        CatalogCommand commit = clusterer.clusterRanges(beginCompaction(), getTable(), () -> {});
+        correctRandomKeys(400);
+        TableSnapshot corrected = getTable();
+        if (isCommittedLater) {
+            cluster.catalog.execute(commit);
+        }
+
+        TableSnapshot layout = clusterer
+                .sortedRanges()
+                .getLayout(corrected, context.getChunkCluster())
+                .table();
+
+        List<BlockEntry> sorted = layout.getBlocks().stream()
+                .filter(block -> block.rowCount() == CHUNK_ROWS)
+                .toList();
+        assertThat(sorted).hasSize(16);
+        assertThat(layout.sumStoredRows()).isEqualTo(ROW_COUNT + 400);
+        assertThat(layout.selectTombstones(sorted, KeyRangeSet.ALL)).isEqualTo(corrected.tombstones());
+    }
+
+    @Test
+    void requestsForAnUnsortedTableShareOneMessageOfTombstones() throws IOException {
+        startCluster(4, 2, CHUNK_ROWS);
+        insertShuffledKeys();
+        correctRandomKeys(400);
+        TableSnapshot table = getTable();
+        ChunkCluster chunkCluster = context.getChunkCluster();
+
+        List<TombstonesMessage> messages = new BlockSources(
+                        chunkCluster,
+                        BlockLayout.of(table, cluster.catalog.read()),
+                        KeyRangeSet.ALL,
+                        chunkCluster.getWorkers())
+                .splitBetweenReplicas().stream()
+                        .map(BlockSources.Selection::tombstones)
+                        .filter(message -> message.getVersionsCount() > 0)
+                        .toList();
+
+        assertThat(messages)
+                .hasSize(4)
+                .allSatisfy(message -> assertThat(message).isSameAs(messages.getFirst()));
+        assertThat(BlockMessages.fromMessage(messages.getFirst())).isEqualTo(table.tombstones());
+    }
+
+    private long beginCompaction() {
+        return LoggedTransactions.begin(
+                cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
     }
 
     private List<Integer> listFirstReplicas() {

@@ -49,6 +49,7 @@ abstract class MaintenanceTestBase {
     InProcessCluster cluster;
     MaintenanceContext context;
     ReplicaManager manager;
+    TableClusterer clusterer;
     TableCompactor compactor;
 
     void startCluster(int workerCount, int replicationFactor) throws IOException {
@@ -64,13 +65,12 @@ abstract class MaintenanceTestBase {
             }
         });
         manager = new ReplicaManager(context, 1);
-        compactor = new TableCompactor(
-                new TableClusterer(
-                        context,
-                        cluster.placement,
-                        new PlanCache(context.getChunkCluster(), new MemoryBudget(1L << 30)),
-                        new SortedRanges(_ -> Futures.immediateVoidFuture())),
-                1);
+        clusterer = new TableClusterer(
+                context,
+                cluster.placement,
+                new PlanCache(context.getChunkCluster(), new MemoryBudget(1L << 30)),
+                new SortedRanges(_ -> Futures.immediateVoidFuture()));
+        compactor = new TableCompactor(clusterer, 1);
         commit(transaction ->
                 transaction.createTable(TABLE, new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0)));
     }

@@ -34,18 +34,32 @@ public final class BlockReader {
         return RowRange.countRows(findVisibleRows(block, range, deletedKeys));
     }
 
-    /** Returns the positions of the visible rows, in key order. */
+    /** Returns the positions of the visible rows, in key order. Deleted ranges between two rows are skipped by a search. */
     List<RowRange> findVisibleRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
         List<RowRange> rowRanges = new ArrayList<>(1);
-        for (KeyRange part : deletedKeys.subtractFrom(range)) {
-            int startRow = countRowsBelow(block, part.firstKey());
-            int endRow =
-                    part.lastKey() == Long.MAX_VALUE ? block.getRowCount() : countRowsBelow(block, part.lastKey() + 1);
-            if (startRow < endRow) {
-                rowRanges.add(new RowRange(startRow, endRow));
+        List<KeyRange> deleted = deletedKeys.ranges();
+        int row = countRowsBelow(block, range.firstKey());
+        int endRow = countRowsUpTo(block, range.lastKey());
+        for (int index = KeyRange.findStartIndex(deleted, range); row < endRow; ) {
+            boolean isLast = index == deleted.size() || deleted.get(index).firstKey() > range.lastKey();
+            int deletedRow =
+                    isLast ? endRow : countRowsBelow(block, deleted.get(index).firstKey());
+            if (row < deletedRow) {
+                rowRanges.add(new RowRange(row, deletedRow));
+            }
+            row = isLast ? endRow : countRowsUpTo(block, deleted.get(index++).lastKey());
+            if (row < endRow && index < deleted.size()) {
+                long key = getPageKeys(block, row / PAGE_ROW_COUNT)[row % PAGE_ROW_COUNT];
+                index = deleted.get(index).lastKey() >= key
+                        ? index
+                        : KeyRange.findStartIndex(deleted, new KeyRange(key, key));
             }
         }
         return rowRanges;
+    }
+
+    private int countRowsUpTo(Block block, long key) {
+        return key == Long.MAX_VALUE ? block.getRowCount() : countRowsBelow(block, key + 1);
     }
 
     /** Appends the visible rows' keys and their values in some columns to {@code output}, for {@link SliceDecoder}. */

@@ -10,6 +10,7 @@ import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.codec.RowBatchCodec;
@@ -21,14 +22,13 @@ final class BlockQueries {
 
     private BlockQueries() {}
 
-    static ScanBlockResponse scanBlock(Block block, ScanBlockRequest request) {
+    static ScanBlockResponse scanBlock(Block block, Tombstones tombstones, ScanBlockRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
         var cursor = new BlockCursor(
                 block,
                 request.getColumnIndexesList(),
                 range,
-                BlockMessages.getDeletedKeys(
-                        block, request.getBlock(), BlockMessages.fromMessage(request.getTombstones())),
+                BlockMessages.getDeletedKeys(block, request.getBlock(), tombstones),
                 request.getDescending());
         int selectedRowCount = cursor.getRemainingRowCount();
         cursor.skipRows(request.getOffset());
@@ -46,6 +46,7 @@ final class BlockQueries {
         }
         return ScanBlockResponse.newBuilder()
                 .setRows(UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(rows.build())))
+                .setFoundTombstones(true)
                 .setRemainingRowCount(cursor.getRemainingRowCount())
                 .setNextOffset(selectedRowCount - cursor.getRemainingRowCount())
                 .build();

@@ -3,6 +3,7 @@ package io.arimadb.worker.block;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.RpcCalls;
@@ -31,6 +32,7 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.worker.block.generator.BlockGenerator;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,6 +50,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private final BlockReplicator replicator;
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
+    private final BudgetedCache tombstoneCache;
 
     public BlockService(
             BlockStore store,
@@ -62,6 +65,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         replicator = new BlockReplicator(store, diskId, workers, budget);
         compactor = new BlockCompactor(store, replicator, writer, executor, budget);
         generator = new BlockGenerator(writer, executor, budget);
+        tombstoneCache = new BudgetedCache(budget, "the tombstones of scans", budget.getMaxShareBytes() / 8);
     }
 
     @Override
@@ -101,7 +105,11 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         RpcCalls.respondInterruptibly(
                 observer,
                 () -> executor.call(
-                        SCAN_QUEUE_KEY, () -> BlockQueries.scanBlock(openBlock(request.getBlock()), request)));
+                        SCAN_QUEUE_KEY,
+                        () -> findTombstones(request)
+                                .map(tombstones ->
+                                        BlockQueries.scanBlock(openBlock(request.getBlock()), tombstones, request))
+                                .orElse(ScanBlockResponse.getDefaultInstance())));
     }
 
     @Override
@@ -138,6 +146,19 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     @Override
     public void deleteBlocks(BlockIdList request, StreamObserver<Acknowledgement> observer) {
         acknowledgeAfter(observer, () -> replicator.deleteBlocks(request));
+    }
+
+    private Optional<Tombstones> findTombstones(ScanBlockRequest request) {
+        if (request.getTombstonesId().isEmpty()) {
+            return Optional.of(BlockMessages.fromMessage(request.getTombstones()));
+        }
+        if (!request.hasTombstones()) {
+            return tombstoneCache.findValue(request.getTombstonesId()).map(Tombstones.class::cast);
+        }
+        return Optional.of((Tombstones) tombstoneCache.getValue(
+                request.getTombstonesId(),
+                Tombstones.BYTES_PER_TOMBSTONE * request.getTombstones().getVersionsCount(),
+                () -> BlockMessages.fromMessage(request.getTombstones())));
     }
 
     private Block openBlock(VisibleBlock block) {

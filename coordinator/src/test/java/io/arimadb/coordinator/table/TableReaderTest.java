@@ -1,0 +1,106 @@
+package io.arimadb.coordinator.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.scheduler.SystemClock;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TableReaderTest {
+    private static final int BLOCK_COUNT = 16;
+    private static final int ROW_COUNT = 16_000;
+
+    @Test
+    void scanOfAnUnsortedTableSendsItsTombstonesToEachWorkerOnce(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 2, 1)) {
+            String tableName = TestTables.createTable(
+                    cluster,
+                    IntStream.range(0, BLOCK_COUNT)
+                            .mapToObj(offset -> TestTables.createRows(
+                                    LongStream.iterate(offset, key -> key < ROW_COUNT, key -> key + BLOCK_COUNT), 1))
+                            .toArray(RowBatch[]::new));
+            KeyRangeSet deleted = new KeyRangeSet(LongStream.range(0, ROW_COUNT / 5)
+                    .mapToObj(index -> new KeyRange(5 * index, 5 * index))
+                    .toList());
+            TestTables.runTransaction(cluster, transaction -> transaction.deleteRanges(tableName, deleted));
+            CatalogState state = cluster.catalog.read();
+            AtomicInteger sentCount = new AtomicInteger();
+            try (RpcChannels channels = new RpcChannels(null)) {
+                WorkerDirectory workers = new WorkerDirectory(
+                        address -> ClientInterceptors.intercept(channels.getChannel(address), createCounter(sentCount)),
+                        SystemClock.INSTANCE,
+                        new Random(0),
+                        Thread::startVirtualThread);
+                workers.update(cluster.client.directory().getAddresses());
+                TableReader reader = new TableReader(
+                        state.getTable(tableName),
+                        KeyRangeSet.ALL,
+                        new BlockClient(workers, cluster.membership),
+                        state::getReplicas);
+                ScanRequest request = new ScanRequest(
+                        tableName, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT);
+
+                List<Long> keys = new ArrayList<>();
+                for (BlockEntry block : reader.listBlocks()) {
+                    BlockScan scan = new BlockScan(reader, block, request, new Semaphore(1));
+                    scan.prefetchPage(4096);
+                    for (RowBatch rows = scan.readPage(4096); rows != null; rows = scan.readPage(4096)) {
+                        Arrays.stream(rows.getColumn(0).getLongs(), 0, rows.getRowCount())
+                                .forEach(keys::add);
+                    }
+                }
+
+                assertThat(keys.stream().sorted())
+                        .isEqualTo(LongStream.range(0, ROW_COUNT)
+                                .filter(key -> key % 5 != 0)
+                                .boxed()
+                                .toList());
+                assertThat(sentCount).hasValue(2);
+                assertThat(reader.selectTombstones(reader.listBlocks().subList(0, 1)))
+                        .isSameAs(reader.selectTombstones(reader.listBlocks().subList(1, 3)));
+            }
+        }
+    }
+
+    /** Counts the scan requests that carry tombstones. */
+    private static ClientInterceptor createCounter(AtomicInteger sentCount) {
+        return new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                    @Override
+                    public void sendMessage(Q message) {
+                        sentCount.addAndGet(((ScanBlockRequest) message).hasTombstones() ? 1 : 0);
+                        super.sendMessage(message);
+                    }
+                };
+            }
+        };
+    }
+}
