@@ -1,5 +1,7 @@
 package io.arimadb.benchmarks;
 
+import java.util.Optional;
+
 import com.google.common.base.Suppliers;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
@@ -45,6 +47,11 @@ public final class BenchmarkCluster {
                 new ClusterOptions(
                         0, coordinatorCount, workerCount, null, null, chunkRows != null ? chunkRows : defaultChunkRows),
                 settings);
+    }
+
+    /** Returns the temporary cluster, or empty if the benchmark uses a running one. */
+    public Optional<ProcessCluster> findProcesses() {
+        return usesRunningCluster ? Optional.empty() : Optional.of(localCluster.get());
     }
 
     /** Kills every process of the temporary cluster, and returns once all serve again. */

@@ -1,5 +1,7 @@
 package io.arimadb.benchmarks.analysts;
 
+import java.util.Optional;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Option;
 @Command(name = "corrections", description = "Times transactions that replace random days, and the search after each.")
 public final class CorrectionsBenchmark implements Callable<Integer> {
     private static final int WARM_SEARCH_COUNT = 3;
+    private static final int TRANSACTIONS_PER_SAMPLE = 10;
 
     private final Measurements measurements = new Measurements();
 
@@ -68,9 +71,13 @@ public final class CorrectionsBenchmark implements Callable<Integer> {
         for (int index = 0; index < WARM_SEARCH_COUNT; index++) {
             checkState(timeSearch(client, "warm", "warm search", 0).equals(models), "a warm search changed the models");
         }
+        Optional<ResourceReport> resources = cluster.findProcesses().map(ResourceReport::new);
+        resources.ifPresent(report -> report.addSample(0));
+        long rowsPerTransaction = 0;
         for (int number = 1; number <= transactionCount; number++) {
             List<Day> days = settled.drawSettlement(dayCount);
-            Stopwatch stopwatch = Stopwatch.createStarted();
+            rowsPerTransaction = (long) days.size() * Day.ROW_COUNT;
+Stopwatch stopwatch = Stopwatch.createStarted();
             settled.commitSettlement(client, days);
             double commitSeconds = stopwatch.elapsed().toNanos() / 1e9;
             measurements.addTiming("transaction", commitSeconds);
@@ -82,6 +89,12 @@ public final class CorrectionsBenchmark implements Callable<Integer> {
                     "transaction %s changed the row count to %s",
                     number,
                     models.getFirst().rowCount());
+            if (resources.isPresent() && (number % TRANSACTIONS_PER_SAMPLE == 0 || number == transactionCount)) {
+                resources.get().addSample(number);
+            }
+        }
+        if (resources.isPresent()) {
+            resources.get().printSamples(rowsPerTransaction);
         }
     }
 
