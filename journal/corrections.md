@@ -43,6 +43,23 @@ rebuilt through the network.
 |---|---|---|---|---|---|---|
 | 0.6-1.0 s | 2.1 | 1.6 | 1.2 | 2.5 | 0.7 | 1.0 |
 
+## Growth over 100 transactions
+
+`bench corrections` samples the live heaps after a full collection, the catalog's files and the writes. Three workers with heaps of 1.2 GB, on a
+loaded machine:
+
+| Rows, and days a transaction | Coordinator heap after 0 / 50 / 100, MB | Worker heap, MB | Catalog files, MB | Rows rewritten for each corrected row |
+|---|---|---|---|---|
+| 5e7, 2,000 | 22 / 43 / 51 | 73 / 146 / 134 | 1 / 5 / 9 | 62 |
+| 2e7, 8,000 | 22 / 37 / 46 | 73 / 203 / 195 | 1 / 17 / 34 | 51 |
+
+The write amplification is below the computed 85, because a compaction also folds in the transactions that commit
+before it starts (from reading, not measured). A class histogram showed that the coordinator's growth is cached summaries of older versions and Raft's
+cache of log segments, which both have limits. The workers' heaps stop at the limit of their summary cache.
+
+The catalog's files did not level off. A snapshot was due every 10,000 records, and a transaction logs six records and 330 KB, so the log would have
+reached 550 MB, all of which a restart replays. A snapshot is now also due after 16 MiB.
+
 ## On the reference cluster
 
 [The release's measurements](release-0.3.0.md) have the times. The first run showed two more costs of blocks times tombstones, which

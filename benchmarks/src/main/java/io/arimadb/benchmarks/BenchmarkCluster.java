@@ -1,7 +1,5 @@
 package io.arimadb.benchmarks;
 
-import java.util.Optional;
-
 import com.google.common.base.Suppliers;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
@@ -12,6 +10,7 @@ import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;

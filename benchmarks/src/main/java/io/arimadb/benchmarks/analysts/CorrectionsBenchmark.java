@@ -1,7 +1,5 @@
 package io.arimadb.benchmarks.analysts;
 
-import java.util.Optional;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -13,6 +11,7 @@ import io.arimadb.benchmarks.search.SearchClient.SearchResult;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,7 +76,7 @@ public final class CorrectionsBenchmark implements Callable<Integer> {
         for (int number = 1; number <= transactionCount; number++) {
             List<Day> days = settled.drawSettlement(dayCount);
             rowsPerTransaction = (long) days.size() * Day.ROW_COUNT;
-Stopwatch stopwatch = Stopwatch.createStarted();
+            Stopwatch stopwatch = Stopwatch.createStarted();
             settled.commitSettlement(client, days);
             double commitSeconds = stopwatch.elapsed().toNanos() / 1e9;
             measurements.addTiming("transaction", commitSeconds);

@@ -35,7 +35,8 @@ final class ResourceReport {
                 transactionCount,
                 measureLargestHeap(cluster.getCoordinators()),
                 measureLargestHeap(cluster.getWorkers()),
-                sumFileSizes(cluster.getCoordinators().getFirst().getDataDirectory().resolve("catalog")),
+                sumFileSizes(
+                        cluster.getCoordinators().getFirst().getDataDirectory().resolve("catalog")),
                 sumMetric(cluster.getCoordinators(), "arimadb_clustering_rows_total"),
                 sumMetric(cluster.getWorkers(), "arimadb_blocks_written_bytes_total")));
     }

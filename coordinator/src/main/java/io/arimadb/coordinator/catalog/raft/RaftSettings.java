@@ -16,6 +16,9 @@ final class RaftSettings {
     /** Fault tests lower this and {@link #SEGMENT_BYTES}, so that short runs write, purge and install snapshots. */
     static final int SNAPSHOT_INTERVAL_ENTRIES = Integer.getInteger("arimadb.snapshotIntervalEntries", 10_000);
 
+    /** A transaction of scattered corrections logs about 400 KB. */
+    static final long SNAPSHOT_INTERVAL_BYTES = 16 << 20;
+
     static final SizeInBytes SEGMENT_BYTES =
             SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
     static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(600);
@@ -62,7 +65,8 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
+        // Ratis can only count entries, so it asks after each batch, and RaftStateMachine decides.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
         RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
         RaftServerConfigKeys.Snapshot.setTriggerWhenRemoveEnabled(properties, false);
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);

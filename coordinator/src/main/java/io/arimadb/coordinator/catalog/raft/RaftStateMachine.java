@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -50,6 +51,8 @@ final class RaftStateMachine extends BaseStateMachine {
     private volatile boolean hasLogFailed;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<SingleFileSnapshotInfo> pendingSnapshot;
+    /** The size of the entries that were applied since this process last wrote a snapshot. */
+    private final AtomicLong appliedBytes = new AtomicLong();
 
     RaftStateMachine(
             CatalogFiles files, LogSyncer syncer, Consumer<CatalogState> stateListener, Runnable roleListener) {
@@ -109,6 +112,7 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        appliedBytes.addAndGet(entry.getSerializedSize());
         applyRecord(parseRecord(entry), entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
@@ -121,11 +125,14 @@ final class RaftStateMachine extends BaseStateMachine {
 
     /**
      * Writes the immutable state in the background, so that commits continue. Ratis calls this after each batch of
-     * entries until it returns an index.
+     * entries.
      */
     @Override
     public synchronized long takeSnapshot() throws IOException {
         if (pendingSnapshot == null) {
+            if (!isSnapshotDue()) {
+                return RaftLog.INVALID_LOG_INDEX;
+            }
             CatalogState snapshotState = state;
             TermIndex position = getLastAppliedTermIndex();
             pendingSnapshot = Futures.submit(
@@ -165,6 +172,18 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
         roleListener.run();
+    }
+
+    /** The limit on the log's bytes grows with the snapshot, so that a large catalog is not rewritten more often. */
+    private boolean isSnapshotDue() {
+        SingleFileSnapshotInfo latest = latestSnapshot;
+        long entryCount = state.getLogIndex() - (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+        long byteCount = appliedBytes.get();
+        return entryCount >= RaftSettings.SNAPSHOT_INTERVAL_ENTRIES
+                || (byteCount >= RaftSettings.SNAPSHOT_INTERVAL_BYTES
+                        && (latest == null
+                                || byteCount
+                                        >= latest.getFile().getPath().toFile().length()));
     }
 
     private void applyRecord(CatalogRecord record, long term, long index) {
@@ -210,6 +229,7 @@ final class RaftStateMachine extends BaseStateMachine {
         MD5Hash digest = written.getFile().getFileDigest();
         Path file = SnapshotFiles.publishSnapshot(files, written.getTermIndex(), digest);
         latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file, digest), written.getTermIndex());
+        appliedBytes.set(0);
         return written.getIndex();
     }
 }

@@ -3,12 +3,16 @@ package io.arimadb.coordinator.catalog.raft;
 import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.OpenTransaction;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.util.List;
@@ -129,5 +133,26 @@ class RaftCatalogTest extends RaftCatalogTestBase {
                 .hasMessageContaining("the limit is 4000000");
         createUser(0, "x".repeat(RaftSettings.MAX_RECORD_BYTES - 100));
         assertThat(cluster.getCatalog(0).read().getUsers().size()).isEqualTo(2);
+    }
+
+    @Test
+    void fewLargeRecordsAreReplacedBySnapshot() throws IOException {
+        startCluster(1);
+        String verifier = "v".repeat(1 << 20);
+        for (long index = 0; index < 4 * RaftSettings.SNAPSHOT_INTERVAL_BYTES / verifier.length(); index++) {
+            // All but the first are refused, so the log grows and the state does not.
+            CatalogCommand command =
+                    CatalogCommands.createUser(UserIdentity.FIRST_ADMINISTRATOR, User.create("large", verifier, false));
+            var _ = catchThrowable(() -> cluster.getCatalog(0).execute(command));
+        }
+        cluster.stopNodes(0);
+
+        assertThat(cluster.listFiles(0, "snapshot.")).isNotEmpty();
+        assertThat(cluster.listFiles(0, "log_").stream()
+                        .mapToLong(file -> file.toFile().length())
+                        .sum())
+                .isLessThan(2 * RaftSettings.SNAPSHOT_INTERVAL_BYTES);
+        cluster.startNodes(0);
+        assertUserExists("large", 0);
     }
 }
