@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
@@ -25,6 +26,11 @@ final class ConditionalDraw {
 
     private static final int MAX_SHAPE_SEASON_COUNT = 4;
     private static final int MAX_ITERATION_COUNT = 80;
+
+    /** The first lags span a shorter gap, and the longest is a day of five-minute readings. */
+    private static final int MIN_SPANNED_GAP_LENGTH = 16;
+
+    private static final int MAX_SPANNED_GAP_LENGTH = 288;
 
     private final double[] values;
 
@@ -62,8 +68,7 @@ final class ConditionalDraw {
                 missingRows[missingCount++] = row;
             }
         }
-        int readingCount = lines.length - missingCount;
-        if (readingCount < MIN_READING_COUNT) {
+        if (lines.length - missingCount < MIN_READING_COUNT) {
             return lines;
         }
         double scale = Math.scalb(1.0, -Math.getExponent(maxMagnitude));
@@ -77,20 +82,77 @@ final class ConditionalDraw {
             seeds[i] = RandomSequence.mixBits(endsGap ? keys[start + missingRows[i]] : seeds[i + 1]);
         }
         ConditionalDraw draw = new ConditionalDraw(scaled, Arrays.copyOf(missingRows, missingCount), seeds);
-        if (period > 1) {
-            draw.addSeasonalShape(period);
-        }
-        draw.iterate(
-                marginRowCount,
-                Arrays.stream(lags)
-                        .limit(1 + readingCount / READINGS_PER_LAG)
-                        .filter(lag -> lag <= readingCount / 3)
-                        .toArray());
+        draw.drawSegments(marginRowCount, lags, period);
         for (int row : draw.missingRows) {
             double value = scaled[row] / scale + lines[0];
             lines[row] = Double.isFinite(value) ? value : lines[row];
         }
         return lines;
+    }
+
+    /** Each side of a level shift gets its own model. A gap at the shift continues the side that predicts it better. */
+    private void drawSegments(int marginRowCount, int[] lags, int period) {
+        int readingCount = values.length - missingRows.length;
+        if (missingRows.length == 0 || readingCount < MIN_READING_COUNT) {
+            return;
+        }
+        int[] gapLengths = listGapLengths();
+LevelShift shift = LevelShift.find(values, missingRows, Ints.max(gapLengths)).orElse(null);
+        if (shift != null) {
+            double level = values[shift.isQuieterBefore() ? shift.lastRow() : shift.nextRow()];
+            Arrays.fill(values, shift.lastRow() + 1, shift.nextRow(), level);
+            int boundary = shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1;
+            drawRange(0, boundary, marginRowCount, lags, period);
+            drawRange(boundary, values.length, marginRowCount - boundary, lags, period);
+            return;
+        }
+        if (period > 1) {
+            addSeasonalShape(period);
+        }
+        iterate(marginRowCount, Arrays.stream(period > 1 ? lags : addGapLags(lags, gapLengths))
+                        .limit(1 + readingCount / READINGS_PER_LAG)
+                        .filter(lag -> lag <= readingCount / 3)
+                        .toArray());
+    }
+
+    /**
+     * A gap's length is often a period, such as a day. Its two ends are then much closer than the first lags predict, and a
+     * draw between them would vary too little.
+     */
+    private static int[] addGapLags(int[] lags, int[] gapLengths) {
+        IntStream gapLags = Arrays.stream(gapLengths)
+                .filter(length -> length >= MIN_SPANNED_GAP_LENGTH && length <= MAX_SPANNED_GAP_LENGTH)
+                .min()
+                .stream()
+                .flatMap(length -> IntStream.rangeClosed(length - 1, length + 3));
+        return IntStream.concat(Arrays.stream(lags), gapLags).distinct().sorted().toArray();
+    }
+
+    private int[] listGapLengths() {
+        IntStream.Builder lengths = IntStream.builder();
+        for (int start = 0, end = 1; end <= missingRows.length; end++) {
+            if (end == missingRows.length || missingRows[end] != missingRows[end - 1] + 1) {
+                lengths.add(end - start);
+                start = end;
+            }
+        }
+        return lengths.build().toArray();
+    }
+
+    private void drawRange(int start, int end, int marginRowCount, int[] lags, int period) {
+        int first = countMissingBefore(start);
+        int last = countMissingBefore(end);
+        ConditionalDraw range = new ConditionalDraw(
+                Arrays.copyOfRange(values, start, end),
+                Arrays.stream(missingRows, first, last).map(row -> row - start).toArray(),
+                Arrays.copyOfRange(seeds, first, last));
+        range.drawSegments(marginRowCount, lags, period);
+        System.arraycopy(range.values, 0, values, start, end - start);
+    }
+
+    private int countMissingBefore(int row) {
+        int index = Arrays.binarySearch(missingRows, row);
+        return index < 0 ? ~index : index;
     }
 
     /**
@@ -104,6 +166,9 @@ final class ConditionalDraw {
         for (int row : missingRows) {
             int before = isReading.previousSetBit(row);
             int after = isReading.nextSetBit(row);
+            if (before < 0 || after < 0) {
+                continue;
+            }
             for (int attempt = 2; attempt <= 2 * MAX_SHAPE_SEASON_COUNT + 1; attempt++) {
                 int shift = attempt / 2 * (attempt % 2 == 0 ? -period : period);
                 if (before + shift >= 0

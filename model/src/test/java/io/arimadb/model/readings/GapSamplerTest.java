@@ -1,5 +1,9 @@
 package io.arimadb.model.readings;
 
+import io.arimadb.model.generator.SeriesGenerator;
+import java.util.List;
+import io.arimadb.model.generator.SeriesSpec;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -74,17 +78,8 @@ class GapSamplerTest {
             return values;
         }
 
-        /** The draws depend on the keys, so independent trials need a different {@code firstKey}. */
         FittedModel fitModel(double[] values, IntPredicate isMissing, long firstKey) {
-            Readings.Series series =
-                    createSeries(firstKey, values.length, row -> values[row], isMissing, Seasons.of(getOrder()));
-            return series.plan()
-                    .adjustRowCount(Estimator.fitSequential(
-                            MemorySegment.ofArray(series.values()),
-                            new int[] {series.values().length},
-                            getOrder(),
-                            FitOptions.DEFAULT.withIncludeMean(intercept != 0)));
-        }
+ return fitOrder(getOrder(), intercept != 0, values, isMissing, firstKey); }
     }
 
     private enum Pattern {
@@ -148,6 +143,42 @@ class GapSamplerTest {
         assertThat(model.lastValues()).isEqualTo(complete.lastValues());
     }
 
+    /** The jumps between feeders are a third of the sum of squares, and occur at midnight, where missing days start and end. */
+    @ParameterizedTest
+    @CsvSource({"0.01, 1", "0.1, 1", "0.01, 48", "0.1, 48"})
+    void mergedFeedersAreUnbiased(double missingShare, int runLength) {
+        int rowCount = 1_000_000;
+        for (String order : List.of("(2,1,1)", "(3,1,0)")) {
+            assertUnbiased(Order.parse(order), false, 4, 2, seed -> generateFeeders(rowCount, seed), seed -> {
+                double[] uniform = new SplittableRandom(-seed).doubles(rowCount).toArray();
+                return row -> uniform[row / runLength] < missingShare;
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "48, 0", "48, 30", "48, 48"})
+    void aGapKeepsALevelShiftInOneStep(int gapLength, int shiftOffset) {
+        double[] values = Process.NEGATIVE_AR.generateValues(4096, 1);
+        Arrays.setAll(values, row -> row < 2000 + shiftOffset ? values[row] : 1000 + 10 * values[row]);
+        IntPredicate isMissing = row -> row >= 2000 && row < 2000 + gapLength || row % 100 == 77;
+
+        double[] filled = createSeries(0, 4096, row -> values[row], isMissing, Seasons.NONE).values();
+
+        assertThat(Arrays.stream(filled, 0, 2000 + gapLength)).allMatch(value -> Math.abs(value) < 6);
+        assertThat(Arrays.stream(filled, 2000 + gapLength, 4096)).allMatch(value -> Math.abs(value - 1000) < 60);
+    }
+
+    /** Gaps hide some spikes, whose variance the draws must take from the others. */
+    @ParameterizedTest
+    @CsvSource({"2000, 1, false", "2040, 16, false", "2000, 48, false", "2000, 1000, true"})
+    void onlyALastingJumpIsALevelShift(int start, int length, boolean isShift) {
+        double[] values = Process.WHITE_NOISE.generateValues(4096, 1);
+        Arrays.fill(values, start, start + length, 1e4);
+
+        assertThat(LevelShift.find(values, new int[] {77}, 1).isPresent()).isEqualTo(isShift);
+    }
+
     @Test
     void aStrongSeasonLeavesNoErrorOfTheStraightLine() {
         double[] values = Process.SEASONAL.generateValues(ROW_COUNT, 1);
@@ -200,24 +231,46 @@ class GapSamplerTest {
     }
 
     private static void assertUnbiased(Process process, int rowCount, int seedCount, IntFunction<IntPredicate> masks) {
-        double[] errorSums = new double[process.getOrder().getCoefficientCount() + 1];
+ assertUnbiased(process.getOrder(), process.intercept != 0, seedCount, 1, seed -> process.generateValues(rowCount, seed), masks);
+ }
+
+ private static void assertUnbiased(Order order, boolean includeMean, int seedCount, double maxError, IntFunction<double[]> series, IntFunction<IntPredicate> masks) {
+        double[] errorSums = new double[order.getCoefficientCount() + 1];
         double varianceRatioSum = 0;
         for (int seed = 1; seed <= seedCount; seed++) {
-            double[] values = process.generateValues(rowCount, seed);
-            FittedModel complete = process.fitModel(values, _ -> false, 0);
-            FittedModel model = process.fitModel(values, masks.apply(seed), (long) seed * rowCount);
+            double[] values = series.apply(seed);
+            FittedModel complete = fitOrder(order, includeMean, values, _ -> false, 0);
+            FittedModel model = fitOrder(order, includeMean, values, masks.apply(seed), (long) seed * values.length);
             for (int i = 0; i < model.coefficients().length && !complete.atBoundary(); i++) {
                 errorSums[i] += (model.coefficients()[i] - complete.coefficients()[i]) / complete.standardErrors()[i];
             }
             varianceRatioSum += model.getResidualVariance() / complete.getResidualVariance();
         }
         for (double errorSum : errorSums) {
-            assertThat(errorSum / seedCount).as("mean error in standard errors").isCloseTo(0, within(1.0));
+            assertThat(errorSum / seedCount).as("mean error in standard errors").isCloseTo(0, within(maxError));
         }
         assertThat(varianceRatioSum / seedCount).as("mean variance ratio").isCloseTo(1, within(0.02));
     }
 
-    private static Readings.Series createSeries(
+    /** The draws depend on the keys, so independent trials need a different {@code firstKey}. */
+ private static FittedModel fitOrder(Order order, boolean includeMean, double[] values, IntPredicate isMissing, long firstKey) {
+            Readings.Series series =
+                    createSeries(firstKey, values.length, row -> values[row], isMissing, Seasons.of(order));
+            return series.plan()
+                    .adjustRowCount(Estimator.fitSequential(
+                            MemorySegment.ofArray(series.values()),
+                            new int[] {series.values().length},
+                            order,
+                            FitOptions.DEFAULT.withIncludeMean(includeMean)));
+ }
+
+ private static double[] generateFeeders(int rowCount, int seed) {
+   double[] values = new double[rowCount];
+   new SeriesGenerator(new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, seed, false, SeriesSpec.Shape.FEEDERS)).generateValues(values, rowCount);
+   return values;
+ }
+
+ private static Readings.Series createSeries(
             long firstKey, int rowCount, IntToDoubleFunction values, IntPredicate isMissing, Seasons seasons) {
         int[] rows = IntStream.range(0, rowCount).filter(isMissing.negate()).toArray();
         return new Readings(
