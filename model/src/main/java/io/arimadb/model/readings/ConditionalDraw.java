@@ -97,7 +97,8 @@ final class ConditionalDraw {
             return;
         }
         int[] gapLengths = listGapLengths();
-LevelShift shift = LevelShift.find(values, missingRows, Ints.max(gapLengths)).orElse(null);
+        LevelShift shift =
+                LevelShift.find(values, missingRows, Ints.max(gapLengths)).orElse(null);
         if (shift != null) {
             double level = values[shift.isQuieterBefore() ? shift.lastRow() : shift.nextRow()];
             Arrays.fill(values, shift.lastRow() + 1, shift.nextRow(), level);
@@ -109,7 +110,9 @@ LevelShift shift = LevelShift.find(values, missingRows, Ints.max(gapLengths)).or
         if (period > 1) {
             addSeasonalShape(period);
         }
-        iterate(marginRowCount, Arrays.stream(period > 1 ? lags : addGapLags(lags, gapLengths))
+        iterate(
+                marginRowCount,
+                Arrays.stream(period > 1 ? lags : addGapLags(lags, gapLengths))
                         .limit(1 + readingCount / READINGS_PER_LAG)
                         .filter(lag -> lag <= readingCount / 3)
                         .toArray());
@@ -125,7 +128,10 @@ LevelShift shift = LevelShift.find(values, missingRows, Ints.max(gapLengths)).or
                 .min()
                 .stream()
                 .flatMap(length -> IntStream.rangeClosed(length - 1, length + 3));
-        return IntStream.concat(Arrays.stream(lags), gapLags).distinct().sorted().toArray();
+        return IntStream.concat(Arrays.stream(lags), gapLags)
+                .distinct()
+                .sorted()
+                .toArray();
     }
 
     private int[] listGapLengths() {

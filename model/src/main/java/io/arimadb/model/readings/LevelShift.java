@@ -33,7 +33,8 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
      * @param values with a straight line across each gap
      * @param missingRows ascending
      */
-    static Optional<LevelShift> find(double[] values, int[] missingRows, int maxGapLength) { int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
+    static Optional<LevelShift> find(double[] values, int[] missingRows, int maxGapLength) {
+        int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
         double[] means = new double[values.length / BLOCK_LENGTH];
         if (means.length < MIN_DIFFERENCE_COUNT * distance) {
             return Optional.empty();
@@ -55,8 +56,6 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
         return locateStep(values, missingRows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump)
                 .filter(_ -> deviation <= MAX_DEVIATION_IN_STEPS * computeMeanStep(values, 0, values.length));
     }
-
-    
 
     /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */
     private static double computeOtherDeviation(double[] means, int first, int distance) {
@@ -84,7 +83,8 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     }
 
     /** Returns the largest step from a reading between {@code start} and {@code end}, if it is over half of {@code jump}. */
-    private static Optional<LevelShift> locateStep(double[] values, int[] missingRows, int start, int end, double jump) {
+    private static Optional<LevelShift> locateStep(
+            double[] values, int[] missingRows, int start, int end, double jump) {
         int[] readingRows = IntStream.range(start, end)
                 .filter(row -> Arrays.binarySearch(missingRows, row) < 0)
                 .toArray();

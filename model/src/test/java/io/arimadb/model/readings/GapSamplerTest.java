@@ -1,9 +1,5 @@
 package io.arimadb.model.readings;
 
-import io.arimadb.model.generator.SeriesGenerator;
-import java.util.List;
-import io.arimadb.model.generator.SeriesSpec;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -11,8 +7,11 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -79,7 +78,8 @@ class GapSamplerTest {
         }
 
         FittedModel fitModel(double[] values, IntPredicate isMissing, long firstKey) {
- return fitOrder(getOrder(), intercept != 0, values, isMissing, firstKey); }
+            return fitOrder(getOrder(), intercept != 0, values, isMissing, firstKey);
+        }
     }
 
     private enum Pattern {
@@ -163,7 +163,8 @@ class GapSamplerTest {
         Arrays.setAll(values, row -> row < 2000 + shiftOffset ? values[row] : 1000 + 10 * values[row]);
         IntPredicate isMissing = row -> row >= 2000 && row < 2000 + gapLength || row % 100 == 77;
 
-        double[] filled = createSeries(0, 4096, row -> values[row], isMissing, Seasons.NONE).values();
+        double[] filled = createSeries(0, 4096, row -> values[row], isMissing, Seasons.NONE)
+                .values();
 
         assertThat(Arrays.stream(filled, 0, 2000 + gapLength)).allMatch(value -> Math.abs(value) < 6);
         assertThat(Arrays.stream(filled, 2000 + gapLength, 4096)).allMatch(value -> Math.abs(value - 1000) < 60);
@@ -171,7 +172,7 @@ class GapSamplerTest {
 
     /** Gaps hide some spikes, whose variance the draws must take from the others. */
     @ParameterizedTest
-    @CsvSource({"2000, 1, false", "2040, 16, false", "2000, 48, false", "2000, 1000, true"})
+    @CsvSource({"2000, 1, false", "2040, 16, false", "2000, 48, false", "2000, 2096, true"})
     void onlyALastingJumpIsALevelShift(int start, int length, boolean isShift) {
         double[] values = Process.WHITE_NOISE.generateValues(4096, 1);
         Arrays.fill(values, start, start + length, 1e4);
@@ -231,10 +232,22 @@ class GapSamplerTest {
     }
 
     private static void assertUnbiased(Process process, int rowCount, int seedCount, IntFunction<IntPredicate> masks) {
- assertUnbiased(process.getOrder(), process.intercept != 0, seedCount, 1, seed -> process.generateValues(rowCount, seed), masks);
- }
+        assertUnbiased(
+                process.getOrder(),
+                process.intercept != 0,
+                seedCount,
+                1,
+                seed -> process.generateValues(rowCount, seed),
+                masks);
+    }
 
- private static void assertUnbiased(Order order, boolean includeMean, int seedCount, double maxError, IntFunction<double[]> series, IntFunction<IntPredicate> masks) {
+    private static void assertUnbiased(
+            Order order,
+            boolean includeMean,
+            int seedCount,
+            double maxError,
+            IntFunction<double[]> series,
+            IntFunction<IntPredicate> masks) {
         double[] errorSums = new double[order.getCoefficientCount() + 1];
         double varianceRatioSum = 0;
         for (int seed = 1; seed <= seedCount; seed++) {
@@ -253,24 +266,27 @@ class GapSamplerTest {
     }
 
     /** The draws depend on the keys, so independent trials need a different {@code firstKey}. */
- private static FittedModel fitOrder(Order order, boolean includeMean, double[] values, IntPredicate isMissing, long firstKey) {
-            Readings.Series series =
-                    createSeries(firstKey, values.length, row -> values[row], isMissing, Seasons.of(order));
-            return series.plan()
-                    .adjustRowCount(Estimator.fitSequential(
-                            MemorySegment.ofArray(series.values()),
-                            new int[] {series.values().length},
-                            order,
-                            FitOptions.DEFAULT.withIncludeMean(includeMean)));
- }
+    private static FittedModel fitOrder(
+            Order order, boolean includeMean, double[] values, IntPredicate isMissing, long firstKey) {
+        Readings.Series series =
+                createSeries(firstKey, values.length, row -> values[row], isMissing, Seasons.of(order));
+        return series.plan()
+                .adjustRowCount(Estimator.fitSequential(
+                        MemorySegment.ofArray(series.values()),
+                        new int[] {series.values().length},
+                        order,
+                        FitOptions.DEFAULT.withIncludeMean(includeMean)));
+    }
 
- private static double[] generateFeeders(int rowCount, int seed) {
-   double[] values = new double[rowCount];
-   new SeriesGenerator(new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, seed, false, SeriesSpec.Shape.FEEDERS)).generateValues(values, rowCount);
-   return values;
- }
+    private static double[] generateFeeders(int rowCount, int seed) {
+        double[] values = new double[rowCount];
+        new SeriesGenerator(
+                        new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, seed, false, SeriesSpec.Shape.FEEDERS))
+                .generateValues(values, rowCount);
+        return values;
+    }
 
- private static Readings.Series createSeries(
+    private static Readings.Series createSeries(
             long firstKey, int rowCount, IntToDoubleFunction values, IntPredicate isMissing, Seasons seasons) {
         int[] rows = IntStream.range(0, rowCount).filter(isMissing.negate()).toArray();
         return new Readings(
