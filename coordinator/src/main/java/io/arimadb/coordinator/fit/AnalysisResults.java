@@ -133,12 +133,16 @@ final class AnalysisResults {
     static RecentVarianceMessage toMessage(RecentVariance variance) {
         return RecentVarianceMessage.newBuilder()
                 .addAllRatios(variance.ratios().asList())
+                .addAllQuantiles(variance.quantiles().asList())
                 .setResidualCount(variance.residualCount())
                 .build();
     }
 
     static RecentVariance toRecentVariance(RecentVarianceMessage message) {
-        return new RecentVariance(ImmutableDoubleArray.copyOf(message.getRatiosList()), message.getResidualCount());
+        return new RecentVariance(
+                ImmutableDoubleArray.copyOf(message.getRatiosList()),
+                ImmutableDoubleArray.copyOf(message.getQuantilesList()),
+                message.getResidualCount());
     }
 
     private static AnalysisResult.Accuracy.Builder toMessage(Accuracy accuracy) {

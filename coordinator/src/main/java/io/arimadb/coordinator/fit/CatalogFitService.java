@@ -201,8 +201,8 @@ public final class CatalogFitService implements FitService {
                     "fit_id %d was stored by a release before 0.3.0, without its recent variance; fit again, or set from_newest_rows => true"
                             .formatted(fitId));
         }
-        variance.formatWarning(stepCount).ifPresent(warningListener);
-        return forecast.withSteps(variance.scaleIntervals(forecast.steps()));
+        variance.formatWarning(stepCount, level).ifPresent(warningListener);
+        return forecast.withSteps(variance.scaleIntervals(forecast.steps(), level));
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +51,9 @@ class BackupFormatTest {
             byte[] damaged = backup.clone();
             int byteIndex = bitIndex / Byte.SIZE;
             damaged[byteIndex] ^= (byte) (1 << (bitIndex % Byte.SIZE));
-            assertRefused(damaged, byteIndex < 4 ? "magic number" : byteIndex < 8 ? "format version" : "checksum");
+            int version = ByteBuffer.wrap(damaged).getInt(4);
+            boolean isUnknownVersion = version < 1 || version > BackupWriter.FORMAT_VERSION;
+            assertRefused(damaged, byteIndex < 4 ? "magic number" : isUnknownVersion ? "format version" : "checksum");
         }
     }
 

@@ -50,7 +50,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         filter.limitWork(GapResiduals.OPERATION_COUNT, testedCount);
         long updateInterval = Math.max(
                 // The variance of later steps depends on the origin's phase.
-                stepCount > ResidualWindow.MAX_TESTED_STEP ? 1 : MIN_VARIANCE_UPDATE_INTERVAL,
+                stepCount > ResidualWindow.MAX_ALL_PHASES_STEP ? 1 : MIN_VARIANCE_UPDATE_INTERVAL,
                 testedCount * residuals.estimateOperationCount(stepCount) / VARIANCE_OPERATION_COUNT);
         NaiveForecast naive = new NaiveForecast(period);
         naive.consumeValues(RecentReadings.read(series, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
@@ -75,10 +75,10 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 for (int step = 0; step < stepCount; step++) {
                     modelAccuracy.addForecast(forecasts[step], actual[step]);
                     naiveAccuracy.addForecast(naive.predictValue(step), actual[step]);
-                    double variance = (variances[step] + state.gapVariances()[step])
-                            * model.getResidualVariance()
-                            * recentVariance.getRatio(step + 1);
-                    coveredCount += Math.abs(forecasts[step] - actual[step]) <= quantile * Math.sqrt(variance) ? 1 : 0;
+                    double variance = (variances[step] + state.gapVariances()[step]) * model.getResidualVariance();
+                    double halfWidth =
+                            quantile * Math.sqrt(variance) * recentVariance.getWidthFactor(step + 1, quantile);
+                    coveredCount += Math.abs(forecasts[step] - actual[step]) <= halfWidth ? 1 : 0;
                     residuals.addResidual(filter.consumeValue(actual[step]));
                 }
                 naive.consumeValues(actual);

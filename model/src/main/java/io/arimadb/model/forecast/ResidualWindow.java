@@ -2,7 +2,9 @@ package io.arimadb.model.forecast;
 
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.FittedModel;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -21,15 +23,21 @@ final class ResidualWindow {
     private static final int MIN_DISJOINT_ORIGIN_COUNT = 4;
 
     /** The errors of the steps up to this one are tested against the pooled variance. */
-    static final int MAX_TESTED_STEP = 16;
+    private static final int MAX_TESTED_STEP = 16;
 
-    /** Later steps use only the origins in the current phase of the shortest season, if the window has this many seasons. */
+    /** Later steps use only the origins in the current phase of the shortest season. */
+    static final int MAX_ALL_PHASES_STEP = 4;
+
+    /** A window with fewer seasons uses the origins of all phases. */
     private static final int MIN_SEASON_COUNT = 16;
 
     /** In standard errors of the logarithm of a mean square. */
     private static final double CRITICAL_VALUE = 3.5;
 
-    private static final int BATCH_COUNT = 8;
+    static final int BATCH_COUNT = 8;
+
+    /** The operations for each residual that find the period and the quantiles. */
+    private static final int FIXED_OPERATION_COUNT = 256;
 
     private final double pooledDeviation;
     private final int minLength;
@@ -38,18 +46,18 @@ final class ResidualWindow {
     /** A ring buffer of residuals, in units of {@link #pooledDeviation}. */
     private final double[] residuals;
 
-    /** For each of {@link #residuals}, its phase in the shortest season. */
-    private final int[] phases;
+    /** For each of {@link #residuals}, its index on the time grid. */
+    private final long[] gridIndexes;
 
     private final int period;
-    private int nextPhase;
+    private long nextGridIndex;
     private long residualCount;
 
     ResidualWindow(FittedModel model) {
         pooledDeviation = Math.sqrt(model.getResidualVariance());
         minLength = getMinLength(model);
         residuals = new double[getCapacity(model)];
-        phases = new int[residuals.length];
+        gridIndexes = new long[residuals.length];
         period = model.order().isSeasonal() ? model.order().factors().get(1).period() : 1;
         impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
     }
@@ -65,9 +73,9 @@ final class ResidualWindow {
         if (!Double.isNaN(residual)) {
             int index = (int) (residualCount++ % residuals.length);
             residuals[index] = residual / pooledDeviation;
-            phases[index] = nextPhase;
+            gridIndexes[index] = nextGridIndex;
         }
-        nextPhase = nextPhase + 1 == period ? 0 : nextPhase + 1;
+        nextGridIndex++;
     }
 
     long getResidualCount() {
@@ -76,7 +84,8 @@ final class ResidualWindow {
 
     /** Returns about the number of operations of {@link #estimateVariance}. */
     long estimateOperationCount(int stepCount) {
-        return (long) residuals.length * Math.min(impulseResponse.length, 2 * Math.max(stepCount, MAX_TESTED_STEP));
+        return (long) residuals.length
+                * (FIXED_OPERATION_COUNT + Math.min(impulseResponse.length, 2 * Math.max(stepCount, MAX_TESTED_STEP)));
     }
 
     /** The ratios of the first {@code stepCount} steps do not depend on {@code stepCount}. */
@@ -87,8 +96,8 @@ final class ResidualWindow {
     /** @param matchesPhase false if the result also serves origins in other phases of the season */
     RecentVariance estimateVariance(int stepCount, boolean matchesPhase) {
         double[] window = chooseWindow();
-        int[] matchingOrigins = matchesPhase ? findMatchingOrigins(window.length) : new int[0];
-        ImmutableDoubleArray.Builder ratios = ImmutableDoubleArray.builder();
+        int[] matchingOrigins = matchesPhase ? findMatchingOrigins(window) : new int[0];
+        List<ErrorSample> samples = new ArrayList<>();
         boolean isSignificant = false;
         // Element i is the error of the forecast of reading i at the current step.
         double[] errors = new double[window.length];
@@ -97,41 +106,70 @@ final class ResidualWindow {
         for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
             int firstStep = RecentVariance.getLastStep(bin - 1) + 1;
             int lastStep = RecentVariance.getLastStep(bin);
+            int binWidth = lastStep - firstStep + 1;
+            boolean usesMatchingOrigins = firstStep > MAX_ALL_PHASES_STEP && matchingOrigins.length > 0;
             double[] sums = new double[window.length];
-            double matchingSum = 0;
-            int matchingCount = 0;
+            ErrorSample sample =
+                    new ErrorSample(usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
             for (int step = firstStep; step <= lastStep; step++) {
                 double response = impulseResponse[step - 1];
                 modelVariance += response * response;
                 System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
-                addStep(errors, sums, lagged, step - 1, response, 1 / (modelVariance * (lastStep - firstStep + 1)));
-                for (int i = 0; i < matchingOrigins.length && matchingOrigins[i] + step <= errors.length; i++) {
-                    double error = errors[matchingOrigins[i] + step - 1];
-                    matchingSum += error * error / modelVariance;
-                    matchingCount++;
+                addStep(errors, sums, lagged, step - 1, response, 1 / (modelVariance * binWidth));
+                double scale = 1 / Math.sqrt(modelVariance);
+                if (usesMatchingOrigins) {
+                    for (int i = 0; i < matchingOrigins.length && matchingOrigins[i] + step <= errors.length; i++) {
+                        int index = matchingOrigins[i] + step - 1;
+                        sample.addError(index, step, errors[index] * scale);
+                    }
+                } else {
+                    // Each origin contributes one step of the bin, since its errors at adjacent steps are nearly equal.
+                    for (int index = 2 * step - firstStep - 1; index < errors.length; index += binWidth) {
+                        sample.addError(index, step, errors[index] * scale);
+                    }
                 }
             }
-            double[] squares = Arrays.copyOfRange(sums, lastStep - 1, sums.length);
-            ratios.add(
-                    firstStep > MAX_TESTED_STEP && matchingSum > 0
-                            ? matchingSum / matchingCount
-                            : computeMean(squares, 0, squares.length));
-            isSignificant |= lastStep <= MAX_TESTED_STEP && differsSignificantly(squares, lastStep, 1);
-            if (lastStep >= MAX_TESTED_STEP && (!isSignificant || firstStep >= stepCount)) {
+            sample.removeTrend(sums, lastStep - 1);
+            samples.add(sample);
+            isSignificant |= lastStep <= MAX_TESTED_STEP
+                    && differsSignificantly(Arrays.copyOfRange(sums, lastStep - 1, sums.length), lastStep, 1);
+            // A step needs the quantiles of the next bin, which need the ratio of the bin after it.
+            if (lastStep >= MAX_TESTED_STEP && (!isSignificant || RecentVariance.getLastStep(bin - 2) >= stepCount)) {
                 break;
             }
         }
-        return isSignificant ? new RecentVariance(ratios.build(), window.length) : RecentVariance.POOLED;
+        if (!isSignificant) {
+            return RecentVariance.POOLED;
+        }
+        ImmutableDoubleArray ratios =
+                ImmutableDoubleArray.copyOf(samples.stream().mapToDouble(ErrorSample::computeMeanSquare));
+        RecentVariance normalVariance = new RecentVariance(ratios, ImmutableDoubleArray.of(), window.length);
+        return new RecentVariance(
+                ratios,
+                ImmutableDoubleArray.copyOf(
+                        samples.stream().flatMapToDouble(sample -> sample.computeQuantiles(normalVariance))),
+                window.length);
     }
 
-    /** Returns the indexes in the window of the residuals that have the phase of the next one; none if they are too few. */
-    private int[] findMatchingOrigins(int windowLength) {
-        if (period == 1 || windowLength / period < MIN_SEASON_COUNT) {
-            return new int[0];
-        }
-        return IntStream.range(0, windowLength)
-                .filter(index -> phases[(int) ((residualCount - windowLength + index) % phases.length)] == nextPhase)
+    /**
+     * Returns the indexes in {@code window} of the residuals that have the phase of the next one; none if they are too few.
+     * If the order has no season that is short enough, the residuals may have one.
+     */
+    private int[] findMatchingOrigins(double[] window) {
+        long[] ages = new long[window.length];
+        Arrays.setAll(
+                ages, i -> nextGridIndex - gridIndexes[(int) ((residualCount - ages.length + i) % gridIndexes.length)]);
+        int maxPeriod = window.length / MIN_SEASON_COUNT;
+        int matchedPeriod =
+                period > 1 && period <= maxPeriod ? period : PeriodDetector.detectPeriod(window, ages, maxPeriod);
+        int[] origins = IntStream.range(0, window.length)
+                .filter(i -> ages[i] % matchedPeriod == 0)
                 .toArray();
+        // Every measured step must have errors, even if most readings of this phase are missing.
+        long completeCount = Arrays.stream(origins)
+                .filter(origin -> origin < window.length - window.length / MIN_DISJOINT_ORIGIN_COUNT)
+                .count();
+        return matchedPeriod == 1 || completeCount < MIN_SEASON_COUNT / 2 ? new int[0] : origins;
     }
 
     /** Extends each error by one step, and adds its weighted square. Equal indexes let the compiler vectorize the loop. */

@@ -6,8 +6,10 @@ import static io.arimadb.model.TestSeries.simulateAr1;
 import static io.arimadb.model.TestSeries.simulateArma;
 import static io.arimadb.model.readings.TestReadings.toTimedSeries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.generator.SeriesGenerator;
@@ -74,13 +76,17 @@ class RecentVarianceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0, 0.02})
-    void intervalsCoverEachFeederFromMidnightOrigins(double missingFraction) {
-        double[] values = LongStream.rangeClosed(1, 10)
-                .mapToObj(RecentVarianceTest::generateFeeder)
-                .flatMapToDouble(Arrays::stream)
-                .toArray();
-        FittedModel model = fitSequential(values, "(2,0,1)(0,1,1)[48]");
+    @CsvSource({
+        "'(2,0,1)(0,1,1)[48]', 0",
+        "'(2,0,1)(0,1,1)[48]', 0.02",
+        "'(3,1,0)', 0",
+        "'(3,1,0)', 0.02",
+        "'(2,0,1)', 0",
+        "'(2,0,1)(1,0,1)[48](0,1,1)[336]', 0"
+    })
+    void intervalsCoverEachFeederFromMidnightOrigins(String order, double missingFraction) {
+        double[] values = generateFeeders();
+        FittedModel model = fitSequential(values, order);
         int settlingRowCount = 63 * 48;
         Random random = new Random(1);
         // The reading before each midnight remains, since a backtest starts after a reading.
@@ -98,6 +104,46 @@ class RecentVarianceTest {
                     .as("from row %d", firstRow)
                     .isBetween(0.92, 0.98);
         }
+    }
+
+    /** The errors of a stationary order are mostly its pull towards the mean of all feeders, which is far from normal. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 0.7, 0.8, 0.99})
+    void intervalsCoverAtOtherLevels(double level) {
+        double[] values = generateFeeders();
+        FittedModel model = fitSequential(values, "(2,0,1)");
+        TimedSeries series = toTimedSeries(values, 3);
+
+        assertThat(IntStream.range(0, values.length / FEEDER_ROW_COUNT)
+                        .mapToDouble(index -> new Backtest(48, 100, level, 0)
+                                .run(model, series, index * FEEDER_ROW_COUNT + 63 * 48, VarianceMode.RECENT)
+                                .coverage())
+                        .average())
+                .hasValueCloseTo(level, within(Math.min(0.03, 1 - level)));
+    }
+
+    @Test
+    void aStoredVarianceWithoutQuantilesKeepsNormalIntervals() {
+        RecentVariance variance = new RecentVariance(ImmutableDoubleArray.of(4, 9), ImmutableDoubleArray.of(), 2048);
+
+        assertThat(variance.scaleIntervals(
+                        List.of(new ForecastStep(1, 10, 1, 8, 12), new ForecastStep(2, 10, 2, 6, 14)), 0.9545))
+                .containsExactly(new ForecastStep(1, 10, 2, 6, 14), new ForecastStep(2, 10, 6, -2, 22));
+    }
+
+    @Test
+    void mostlyZeroErrorsDoNotGiveAnEmptyInterval() {
+        double[] values = simulateAr1(10_000, 4);
+        for (int row = 7000; row < values.length; row++) {
+            values[row] = 0.01 * (row / 50);
+        }
+        FittedModel model = fitSequential(values, "(0,1,0)");
+
+        RecentVariance variance =
+                Forecaster.computeEndState(model, toTimedSeries(values, 1)).recentVariance();
+
+        assertThat(variance.quantiles().asList()).isNotEmpty().allMatch(quantile -> quantile > 0);
+        assertThat(variance.ratios().asList()).allMatch(ratio -> ratio > 0);
     }
 
     @Test
@@ -160,13 +206,20 @@ class RecentVarianceTest {
             }
             TimedSeries history = toTimedSeries(Arrays.copyOfRange(values, Math.max(0, origin - 12_000), origin), 1);
             Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(model, history, STEP_COUNT, 0.95);
-            for (ForecastStep step : forecast.recentVariance().scaleIntervals(forecast.steps())) {
+            for (ForecastStep step : forecast.recentVariance().scaleIntervals(forecast.steps(), 0.95)) {
                 double actual = values[origin + step.step() - 1];
                 readingCount += Double.isNaN(actual) ? 0 : 1;
                 coveredCount += actual >= step.lowerBound() && actual <= step.upperBound() ? 1 : 0;
             }
         }
         return (double) coveredCount / readingCount;
+    }
+
+    private static double[] generateFeeders() {
+        return LongStream.rangeClosed(1, 10)
+                .mapToObj(RecentVarianceTest::generateFeeder)
+                .flatMapToDouble(Arrays::stream)
+                .toArray();
     }
 
     /** Returns the first 26 weeks of a merged series, which belong to its first feeder. */

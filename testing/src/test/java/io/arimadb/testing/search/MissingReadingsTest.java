@@ -167,7 +167,7 @@ class MissingReadingsTest {
 
     private static List<ForecastStep> computeForecast(FittedModel model, TimedSeries series) {
         Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(model, series, 9, 0.95);
-        return forecast.recentVariance().scaleIntervals(forecast.steps());
+        return forecast.recentVariance().scaleIntervals(forecast.steps(), 0.95);
     }
 
     private static Readings.Series select(Readings readings, long lastKey, OnGap onGap) {

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.IOException;
@@ -16,7 +17,8 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Catalog snapshots as Ratis stores them: a file named by its last entry, beside its MD5 digest. */
 final class SnapshotFiles {
-    static final MessageFile<StoredCatalog> FORMAT = new MessageFile<>(0x41524353, 3, StoredCatalog.parser());
+    static final MessageFile<StoredCatalog> FORMAT =
+            new MessageFile<>(0x41524353, CatalogStateMachine.FORMAT_VERSION, StoredCatalog.parser());
 
     private SnapshotFiles() {}
 

@@ -1,0 +1,118 @@
+package io.arimadb.model.forecast;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.PairedStatsAccumulator;
+import com.google.common.math.Quantiles;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/**
+ * The absolute forecast errors of one bin of steps, in pooled standard errors. Those of a misspecified model are far from
+ * normal: a bias that dominates them has no tails. See journal/interval-variance.md.
+ */
+final class ErrorSample {
+    /** In standard errors of the slope of the logarithm of the batch means. */
+    private static final double TREND_CRITICAL_VALUE = 3;
+
+    /** The lowest standard deviation, relative to the mean error of all origins, so that no interval has width 0. */
+    private static final double MIN_RELATIVE_DEVIATION = 0.1;
+
+    private static final int QUANTILE_SCALE = 1_000_000;
+
+    private final double[] errors;
+
+    /** For each of {@link #errors}, the index of its reading in the window. */
+    private final int[] readingIndexes;
+
+    private final int[] steps;
+    private int errorCount;
+    private double minDeviation;
+
+    ErrorSample(int capacity) {
+        errors = new double[capacity];
+        readingIndexes = new int[capacity];
+        steps = new int[capacity];
+    }
+
+    void addError(int readingIndex, int step, double error) {
+        steps[errorCount] = step;
+        readingIndexes[errorCount] = readingIndex;
+        errors[errorCount++] = Math.abs(error);
+    }
+
+    /**
+     * Rescales the errors to the last batch of the window if their size has a significant exponential trend, as when a seasonal
+     * MA term forgets a change of scale. The slope is shrunk, so that it is continuous at the critical value.
+     *
+     * @param squares by reading index, the mean squared error over all steps of the bin, from {@code startIndex} on
+     */
+    void removeTrend(double[] squares, int startIndex) {
+        PairedStatsAccumulator logMeans = new PairedStatsAccumulator();
+        int batchLength = squares.length / ResidualWindow.BATCH_COUNT;
+        double total = 0;
+        for (int end = squares.length; end - startIndex > batchLength / 2; end -= batchLength) {
+            int start = Math.max(startIndex, end - batchLength);
+            double sum = 0;
+            for (int i = start; i < end; i++) {
+                sum += Math.sqrt(squares[i]);
+            }
+            logMeans.add((start + end) / 2.0, StrictMath.log(sum / (end - start)));
+            total += sum;
+        }
+        minDeviation = MIN_RELATIVE_DEVIATION * total / (squares.length - startIndex);
+        double slope = logMeans.populationCovariance() / logMeans.xStats().populationVariance();
+        double rSquared =
+                slope * logMeans.populationCovariance() / logMeans.yStats().populationVariance();
+        double shrinkage =
+                1 - TREND_CRITICAL_VALUE * TREND_CRITICAL_VALUE * (1 - rSquared) / (rSquared * (logMeans.count() - 2));
+        // It is NaN if a batch has only zeros, or if all batches are equal.
+        if (shrinkage > 0) {
+            for (int i = 0; i < errorCount; i++) {
+                errors[i] *=
+                        StrictMath.exp(shrinkage * slope * (squares.length - batchLength / 2.0 - readingIndexes[i]));
+            }
+        }
+    }
+
+    double computeMeanSquare() {
+        double sum = 0;
+        for (int i = 0; i < errorCount; i++) {
+            sum += errors[i] * errors[i];
+        }
+        return Math.max(sum / errorCount, minDeviation * minDeviation);
+    }
+
+    /**
+     * Returns the quantile of each of {@link RecentVariance#QUANTILE_LEVELS}. The k-th of n errors has the level {@code k /
+     * (n + 1)}, which is the probability that it covers a further error. Higher levels extend the largest with a normal tail.
+     *
+     * @param variance standardizes each error, so that their growth within the bin does not widen the quantiles
+     */
+    DoubleStream computeQuantiles(RecentVariance variance) {
+        double[] standardized = new double[errorCount];
+        double deviation = 0;
+        for (int i = 0; i < errorCount; i++) {
+            if (i == 0 || steps[i] != steps[i - 1]) {
+                deviation = Math.sqrt(variance.getRatio(steps[i]));
+            }
+            standardized[i] = errors[i] / deviation;
+        }
+        double minRelativeDeviation = minDeviation / Math.sqrt(computeMeanSquare());
+        double maxLevel = errorCount / (errorCount + 1.0);
+        double maxNormalQuantile = Forecaster.computeQuantile(maxLevel);
+        int[] indexes = RecentVariance.QUANTILE_LEVELS.stream()
+                .mapToInt(level ->
+                        (int) (QUANTILE_SCALE * Math.min(1, (level * (errorCount + 1) - 1) / (errorCount - 1))))
+                .toArray();
+        Map<Integer, Double> quantilesByIndex =
+                Quantiles.scale(QUANTILE_SCALE).indexes(indexes).computeInPlace(standardized);
+        return IntStream.range(0, indexes.length).mapToDouble(i -> {
+            double normalQuantile = RecentVariance.NORMAL_QUANTILES.get(i);
+            return Math.max(
+                    minRelativeDeviation * normalQuantile,
+                    requireNonNull(quantilesByIndex.get(indexes[i])) * Math.max(1, normalQuantile / maxNormalQuantile));
+        });
+    }
+}
