@@ -1,7 +1,7 @@
 package io.arimadb.model.forecast;
 
 /**
- * A point forecast with its normal prediction interval.
+ * A point forecast with its prediction interval.
  *
  * @param step the number of rows ahead, from 1
  */
