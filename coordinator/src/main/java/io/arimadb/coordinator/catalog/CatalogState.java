@@ -182,6 +182,11 @@ public final class CatalogState {
         return searches.searchesById().values();
     }
 
+    /** Returns a view of the searches in descending order of id. */
+    public Collection<Search> getNewestSearches() {
+        return searches.searchesById().descendingMap().values();
+    }
+
     public Optional<Search> findSearch(long searchId) {
         return Optional.ofNullable(searches.searchesById().get(searchId));
     }

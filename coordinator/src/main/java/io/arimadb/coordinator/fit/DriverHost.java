@@ -67,8 +67,10 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
                 Executors.newThreadPerTaskExecutor(
                         Thread.ofPlatform().daemon().name("analysis").factory()));
         leadership = started;
+        SeriesPreloader preloader = new SeriesPreloader(catalog, seriesSource, waitTimeout);
         return () -> {
             leadership = null;
+            preloader.close();
             started.driver().close();
             started.analysisThreads().shutdownNow();
             seriesSource.close();

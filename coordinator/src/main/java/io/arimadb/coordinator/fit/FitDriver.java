@@ -11,11 +11,8 @@ import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
-import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
-import io.arimadb.model.Order;
-import io.arimadb.model.rank.CommonRows;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
@@ -31,7 +28,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.pcollections.PSortedMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,17 +133,10 @@ final class FitDriver implements AutoCloseable {
 
     private RunningSearch startSearch(SearchQueue.Entry entry, Search search, TableSnapshot snapshot) {
         SearchRequest request = SearchDefinitions.toRequest(search.definition());
-        CommonRows commonRows = new CommonRows(
-                search.definition().getOrdersList().stream().map(Order::parse).toList());
-        ResolvedOptions options = new ResolvedOptions(search);
-        Map<SeriesKey, List<RunningFit>> fitsBySeries = search.getRunningFitIds().stream()
-                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, options))
-                .collect(Collectors.groupingBy(fit -> request.series()
-                        .withOnGap(options.getOnGap(fit.getFitId()))
-                        .resolveFor(fit.getOrder())));
+
         RunningSearch running = new RunningSearch(entry, search, new ArrayList<>(), new ArrayList<>());
         Consumer<FitOutcome> outcomeListener = createOutcomeListener(search);
-        fitsBySeries.forEach((seriesKey, fits) -> {
+        RunningFit.groupBySeries(search, search.getRunningFitIds()).forEach((seriesKey, fits) -> {
             FitGroup group = new FitGroup(fits, request.fitOptions(), outcomeListener);
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
                     SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));

@@ -3,6 +3,8 @@ package io.arimadb.coordinator.fit;
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.FitListener;
@@ -20,7 +22,9 @@ import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.proto.StoredPass;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,19 +43,27 @@ final class RunningFit implements FitListener {
     private final StoredPass.Builder nextPass = StoredPass.newBuilder().setPass(1);
     private volatile FitPhase phase = FitPhase.QUEUED;
 
-    RunningFit(long fitId, Order order, CommonRows commonRows, ResolvedOptions options) {
+    private RunningFit(long fitId, Order order, CommonRows commonRows, ResolvedOptions options) {
         this.fitId = fitId;
         this.order = order;
         this.commonRows = commonRows;
         this.options = options;
     }
 
-    long getFitId() {
-        return fitId;
+    /** Returns the fits with {@code fitIds} by the series that they read. */
+    static Map<SeriesKey, List<RunningFit>> groupBySeries(Search search, List<Long> fitIds) {
+        SeriesKey series = SearchDefinitions.toRequest(search.definition()).series();
+        CommonRows commonRows = new CommonRows(
+                search.definition().getOrdersList().stream().map(Order::parse).toList());
+        ResolvedOptions options = new ResolvedOptions(search);
+        return fitIds.stream()
+                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, options))
+                .collect(Collectors.groupingBy(
+                        fit -> series.withOnGap(options.getOnGap(fit.fitId)).resolveFor(fit.order)));
     }
 
-    Order getOrder() {
-        return order;
+    long getFitId() {
+        return fitId;
     }
 
     FitOutcome fitModel(TableSeries series, Estimator estimator) {

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.layout;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.Memo;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassReport;
@@ -20,6 +21,8 @@ import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +31,7 @@ import java.util.function.Supplier;
 /** A series whose chunks are on the workers. Its chunks are kept until it is closed. */
 final class DistributedSeries implements TableSeries {
     private final SeriesAssembler assembler;
-    private final Function<ChunkSequence, Shared> sharedFactory;
+    private final Function<GapFill, Shared> views;
     private final Shared shared;
 
     private final Consumer<PassReport> reportListener;
@@ -40,12 +43,12 @@ final class DistributedSeries implements TableSeries {
 
     private DistributedSeries(
             SeriesAssembler assembler,
-            Function<ChunkSequence, Shared> sharedFactory,
+            Function<GapFill, Shared> views,
             Shared shared,
             Consumer<PassReport> reportListener,
             Runnable closeAction) {
         this.assembler = assembler;
-        this.sharedFactory = sharedFactory;
+        this.views = views;
         this.shared = shared;
 
         this.reportListener = reportListener;
@@ -56,15 +59,18 @@ final class DistributedSeries implements TableSeries {
     static DistributedSeries create(
             SeriesAssembler assembler, Function<ChunkSequence, Shared> sharedFactory, Runnable closeAction) {
 
+        Map<GapFill, Memo<Shared>> memos = new ConcurrentHashMap<>();
+        Function<GapFill, Shared> views = fill -> memos.computeIfAbsent(fill, _ -> new Memo<>())
+                .get(() -> sharedFactory.apply(assembler.createSequence(fill)));
         Shared shared =
                 sharedFactory.apply(assembler.createSequence(assembler.getPlan().fill()));
-        return new DistributedSeries(assembler, sharedFactory, shared, _ -> {}, closeAction);
+        return new DistributedSeries(assembler, views, shared, _ -> {}, closeAction);
     }
 
     @Override
     public DistributedSeries observe(Consumer<PassReport> listener) {
         shared.batcher.addParticipant();
-        return new DistributedSeries(assembler, sharedFactory, shared, listener, shared.batcher::removeParticipant);
+        return new DistributedSeries(assembler, views, shared, listener, shared.batcher::removeParticipant);
     }
 
     @Override
@@ -154,8 +160,7 @@ final class DistributedSeries implements TableSeries {
     }
 
     private DistributedSeries createView(GapFill fill) {
-        return new DistributedSeries(
-                assembler, sharedFactory, sharedFactory.apply(assembler.createSequence(fill)), _ -> {}, () -> {});
+        return new DistributedSeries(assembler, views, views.apply(fill), _ -> {}, () -> {});
     }
 
     @Override

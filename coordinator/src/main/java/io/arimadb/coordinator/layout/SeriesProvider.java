@@ -28,6 +28,7 @@ public final class SeriesProvider implements SeriesSource {
     private static final long MIN_COLLECTION_NANOS = Duration.ofMillis(1).toNanos();
     private static final long MAX_COLLECTION_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MESSAGE_NANOS = 100_000;
+    private static final Duration WORKER_JOIN_TIMEOUT = Duration.ofSeconds(20);
 
     private final MemoryBudget budget;
     private final BudgetedCache statistics;
@@ -38,6 +39,7 @@ public final class SeriesProvider implements SeriesSource {
     private final PlanCache plans;
     private final SortedRanges sortedRanges;
     private final long epoch;
+    private final long startNanos;
 
     /** Does not block. */
     public SeriesProvider(
@@ -46,6 +48,7 @@ public final class SeriesProvider implements SeriesSource {
         this.cluster = cluster;
         this.plans = plans;
         this.epoch = epoch;
+        startNanos = cluster.getScheduler().getClock().getNanos();
         this.budget = budget;
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
 
@@ -65,6 +68,16 @@ public final class SeriesProvider implements SeriesSource {
             memory.close();
             throw e;
         }
+    }
+
+    @Override
+    public long getChunkMemoryBytes() {
+        Collection<WorkerStatus> workers = cluster.getWorkers().getLiveWorkers();
+        boolean isJoining = workers.size() < cluster.membership().getWorkers().size()
+                && cluster.getScheduler().getClock().getNanos() - startNanos < WORKER_JOIN_TIMEOUT.toNanos();
+        return isJoining
+                ? 0
+                : workers.stream().mapToLong(WorkerStatus::getMemoryBudgetBytes).sum();
     }
 
     @Override

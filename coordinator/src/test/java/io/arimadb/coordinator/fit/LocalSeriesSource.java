@@ -83,6 +83,11 @@ final class LocalSeriesSource implements SeriesSource {
     }
 
     @Override
+    public long getChunkMemoryBytes() {
+        return 0;
+    }
+
+    @Override
     public TableSeries open(SeriesRequest request) {
         long rowCount = request.snapshot().getBlocks().stream()
                 .mapToLong(BlockEntry::rowCount)

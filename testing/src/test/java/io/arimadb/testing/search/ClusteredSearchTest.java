@@ -3,6 +3,7 @@ package io.arimadb.testing.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.Readings;
@@ -114,6 +115,45 @@ class ClusteredSearchTest {
             }
             assertThat(byteCounts.stream().mapToLong(Long::longValue).sum()).isBetween(1L, 6 * 260 * 12L);
         }
+    }
+
+    @Test
+    void searchedSeriesIsRebuiltBeforeTheNextSearchAfterScatteredWritesAndAfterARestart() throws Exception {
+        Readings readings = SearchSession.generateReadings(ROW_COUNT);
+        double[] values = readings.values().clone();
+        try (var cluster = ProcessCluster.start(1, 3, 1024)) {
+            try (var session = new SearchSession(cluster.connect(), "readings")) {
+                session.loadShuffled(readings, 1);
+                await().atMost(Duration.ofMinutes(2))
+                        .until(() -> countBlocks(cluster) == Math.ceilDiv(ROW_COUNT, 1024));
+                session.runSearch("(1,1,1)");
+                List<Integer> keys = IntStream.iterate(7, key -> key < ROW_COUNT, key -> key + 1024)
+                        .boxed()
+                        .toList();
+                keys.forEach(key -> values[key] += 0.37);
+                session.execute("BEGIN; DELETE FROM %s WHERE ts IN ("
+                        + Joiner.on(", ").join(keys) + "); INSERT INTO %s VALUES "
+                        + String.join(", ", Lists.transform(keys, key -> "(" + key + ", " + values[key] + ")"))
+                        + "; COMMIT");
+            }
+            assertSearchIsPreloaded(cluster, values, 2 * ROW_COUNT);
+
+            cluster.getWorkers().forEach(ProcessNode::kill);
+            cluster.getCoordinators().forEach(ProcessNode::kill);
+            cluster.startStoppedNodes();
+            assertSearchIsPreloaded(cluster, values, ROW_COUNT);
+        }
+    }
+
+    private static void assertSearchIsPreloaded(ProcessCluster cluster, double[] values, long builtRowCount)
+            throws SQLException {
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> SearchSession.fetchMetric(cluster, "arimadb_preloads_total") == 1);
+        assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
+                .isEqualTo(builtRowCount);
+        runSearch(cluster, "value").assertMatchesSequentialFit(values, 1024, FitOptions.DEFAULT);
+        assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
+                .isEqualTo(builtRowCount);
     }
 
     private static Fit runSearch(ProcessCluster cluster, String column) throws SQLException {

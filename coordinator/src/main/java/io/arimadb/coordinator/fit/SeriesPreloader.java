@@ -1,0 +1,185 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.common.BackgroundLoop;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.table.LoggedTransactions;
+import io.arimadb.model.Order;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.storage.KeyRangeSet;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Has the workers rebuild the chunks and summaries of recently searched long series before the next search needs them:
+ * after a change of leader, which includes a restart, and after writes to many chunks. It repeats part of a column's latest
+ * search, and discards the models. Any search on a long table cancels it. See journal/preloading.md.
+ */
+final class SeriesPreloader implements AutoCloseable {
+    private static final Duration INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_SEARCH_AGE = Duration.ofDays(7);
+    private static final int MAX_SEARCH_COUNT = 1000;
+    private static final int MAX_PLAIN_ORDER_COUNT = 12;
+    private static final int MAX_PASS_COUNT = 4;
+
+    /** A search builds fewer chunks than this at once, on different workers. */
+    private static final int MIN_CHUNK_COUNT = 16;
+
+    private final Catalog catalog;
+    private final SeriesSource seriesSource;
+    private final Duration waitTimeout;
+
+    /** Later searches have loaded their snapshots in this epoch. */
+    private final long lastEarlierSearchId;
+
+    private final BackgroundLoop loop;
+    private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
+
+    private record ColumnId(long tableId, String name) {
+        static ColumnId ofSearch(Search search) {
+            return new ColumnId(
+                    search.definition().getTableId(), search.definition().getValueColumn());
+        }
+    }
+
+    SeriesPreloader(Catalog catalog, SeriesSource seriesSource, Duration waitTimeout) {
+        this.catalog = catalog;
+        this.seriesSource = seriesSource;
+        this.waitTimeout = waitTimeout;
+        lastEarlierSearchId = catalog.getLocalState().getNewestSearches().stream()
+                .mapToLong(Search::id)
+                .findFirst()
+                .orElse(0);
+        loop = BackgroundLoop.start("preloader", INTERVAL, this::runRound);
+    }
+
+    @Override
+    public void close() {
+        loop.stop();
+    }
+
+    private void runRound() throws InterruptedException {
+        CatalogState state = catalog.getLocalState();
+        if (hasLongSearch(state)) {
+            return;
+        }
+        Map<ColumnId, Search> searches = findLatestSearches(state);
+        preloadedVersions.keySet().retainAll(searches.keySet());
+        // The rest is left to the series that are in memory, and to second copies.
+        long remainingBytes = seriesSource.getChunkMemoryBytes() / 2;
+        for (Search search : searches.values()) {
+            TableSnapshot table = findTable(state, search).orElseThrow();
+            long byteCount = Double.BYTES * table.sumStoredRows();
+            if (isLong(state, table) && byteCount <= remainingBytes) {
+                remainingBytes -= byteCount;
+                if (isOutdated(search, table)) {
+                    preloadSeries(search);
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Returns the latest finished search on each column of an existing table, the newest first. */
+    private static Map<ColumnId, Search> findLatestSearches(CatalogState state) {
+        long minMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minus(MAX_SEARCH_AGE));
+        Map<ColumnId, Search> searches = new LinkedHashMap<>();
+        state.getNewestSearches().stream()
+                .limit(MAX_SEARCH_COUNT)
+                .takeWhile(search -> search.submittedMicros() >= minMicros)
+                .filter(search ->
+                        search.isFinished() && findTable(state, search).isPresent())
+                .forEach(search -> searches.putIfAbsent(ColumnId.ofSearch(search), search));
+        return searches;
+    }
+
+    private boolean isOutdated(Search search, TableSnapshot table) {
+        long loadedVersion = Math.max(
+                search.id() > lastEarlierSearchId ? search.snapshotVersion() : 0,
+                preloadedVersions.getOrDefault(ColumnId.ofSearch(search), 0L));
+        KeyRangeSet changedKeys = table.getRangesChangedSince(loadedVersion);
+        // A clustered table has a block for each chunk. Later writes, such as appends, would count the same chunk
+        // again.
+        return loadedVersion == 0
+                || table.getBlocks().stream()
+                                .filter(block -> block.commitOrder().version() <= loadedVersion
+                                        && changedKeys.overlaps(block.keyRange()))
+                                .count()
+                        >= MIN_CHUNK_COUNT;
+    }
+
+    /** A failure counts as a preload, so that it is not repeated. A cancellation does not. */
+    private void preloadSeries(Search search) throws InterruptedException {
+        long tableId = search.definition().getTableId();
+        // An open transaction keeps the table's blocks through a concurrent compaction or DROP.
+        long transactionId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction(List.of(tableId)));
+        try {
+            Optional<TableSnapshot> table = findTable(catalog.getLocalState(), search);
+            if (table.isPresent() && runUntilLongSearch(() -> repeatFits(search, table.get()))) {
+                preloadedVersions.put(ColumnId.ofSearch(search), table.get().version());
+                Metrics.counter("arimadb.preloads").increment();
+            }
+        } finally {
+            LoggedTransactions.abortInBackground(catalog, transactionId);
+        }
+    }
+
+    /** Returns whether {@code action} ran to its end. */
+    private boolean runUntilLongSearch(Runnable action) throws InterruptedException {
+        Thread thread = Thread.startVirtualThread(action);
+        try {
+            while (!thread.join(INTERVAL.dividedBy(5))) {
+                if (hasLongSearch(catalog.getLocalState())) {
+                    return false;
+                }
+            }
+            return true;
+        } finally {
+            thread.interrupt();
+            thread.join();
+        }
+    }
+
+    /** Repeats fits that completed in few passes: up to twelve plain orders, or else one seasonal order. */
+    private void repeatFits(Search search, TableSnapshot table) {
+        SearchRequest request = SearchDefinitions.toRequest(search.definition());
+        List<Long> cheapIds = search.outcomesByFitId().values().stream()
+                .filter(outcome -> outcome.getErrorCode().isEmpty()
+                        && StoredFits.parseOutcome(outcome).getPassCount() <= MAX_PASS_COUNT)
+                .map(FitOutcome::getFitId)
+                .toList();
+        List<Long> plainIds = cheapIds.stream()
+                .filter(fitId -> !Order.parse(search.getOrder(fitId)).isSeasonal())
+                .limit(MAX_PLAIN_ORDER_COUNT)
+                .toList();
+        List<Long> fitIds = plainIds.isEmpty() ? cheapIds.stream().limit(1).toList() : plainIds;
+        RunningFit.groupBySeries(search, fitIds)
+                .forEach((key, fits) -> new FitGroup(fits, request.fitOptions(), _ -> {})
+                        .runFits(phaseListener -> seriesSource.open(
+                                SearchDefinitions.toSeriesRequest(request, table, key, waitTimeout, phaseListener))));
+    }
+
+    private static Optional<TableSnapshot> findTable(CatalogState state, Search search) {
+        return state.findTable(search.definition().getTableName())
+                .filter(table -> table.id() == search.definition().getTableId());
+    }
+
+    private static boolean hasLongSearch(CatalogState state) {
+        return state.getPinnedSnapshots().values().stream().anyMatch(table -> isLong(state, table));
+    }
+
+    private static boolean isLong(CatalogState state, TableSnapshot table) {
+        return table.sumStoredRows() >= (long) MIN_CHUNK_COUNT * state.getChunkRows();
+    }
+}
