@@ -20,6 +20,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -34,8 +35,9 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         abbreviateSynopsis = true,
         requiredOptionMarker = '*',
-        usageHelpWidth = 110,
-        subcommands = {
+        usageHelpWidth = 110)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             LoadCommand.class,
@@ -46,19 +48,32 @@ import picocli.CommandLine.ScopeType;
             CoordinatorCommand.class,
             WorkerCommand.class,
             RecoverCommand.class,
-            CertsCommand.class
-        })
-public final class Main {
+            CertsCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(new Main()).execute(arguments));
+        CommandLine commandLine = new CommandLine(new Main());
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        System.exit(configureCommandLine(commandLine).execute(arguments));
+    }
+
+    /** Returns the subcommand that the first argument names, or else all. Building all takes half a second. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return named.isEmpty() ? SUBCOMMANDS : named;
     }
 
     /** Wraps a picocli command so that an expected failure prints its message, without a stack trace, and returns 1. */
     public static CommandLine createCommandLine(Object command) {
-        return new CommandLine(command)
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return configureCommandLine(new CommandLine(command));
+    }
+
+    private static CommandLine configureCommandLine(CommandLine root) {
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setOverwrittenOptionsAllowed(true)
                 .setExecutionExceptionHandler((exception, commandLine, _) -> {

@@ -12,6 +12,7 @@ import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -65,11 +66,10 @@ public final class RpcChannels implements AutoCloseable {
         try {
             // One context for all channels: generic credentials would parse the files again for each peer.
             return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
-                    .keyManager(
-                            tls.getNodeCertificate().toFile(), tls.getNodeKey().toFile())
+                    .keyManager(tls.createKeyManager())
                     .trustManager(tls.getCaCertificate().toFile())
                     .build());
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read the TLS files: " + e.getMessage(), e);
         }
     }

@@ -14,6 +14,7 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -84,7 +85,7 @@ public final class RpcServer implements AutoCloseable {
             executorConfigurer.accept(builder);
             services.forEach(builder::addService);
             return new RpcServer(builder.build().start());
-        } catch (IOException e) {
+        } catch (IOException | GeneralSecurityException e) {
             throw new ArimadbException(
                     ErrorCode.IO_ERROR,
                     "cannot listen on " + bindHost + ":" + port + ": "
@@ -93,12 +94,13 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    private static ServerCredentials createCredentials(@Nullable TlsFiles tls) throws IOException {
+    private static ServerCredentials createCredentials(@Nullable TlsFiles tls)
+            throws IOException, GeneralSecurityException {
         if (tls == null) {
             return InsecureServerCredentials.create();
         }
         return TlsServerCredentials.newBuilder()
-                .keyManager(tls.getNodeCertificate().toFile(), tls.getNodeKey().toFile())
+                .keyManager(tls.createKeyManager())
                 .trustManager(tls.getCaCertificate().toFile())
                 .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                 .build();
