@@ -8,6 +8,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
 import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.proto.ChunkView;
 import java.util.ArrayList;
@@ -81,7 +82,8 @@ public final class SegmentedPass {
         int historyLength = (int) Math.min(task.historyLength(), sequence.getFirstRowIndex(firstIndex));
         List<ChunkView> views = sequence.listViews(firstIndex, endIndex, historyLength);
         CacheKey key = new CacheKey(task, historyLength, endIndex - firstIndex, views);
-        long byteCount = task.estimateSize(1, 0).sumBytes() + VIEW_BYTES * views.size();
+        TaskSize size = task.estimateSize(endIndex - firstIndex, 0);
+        long byteCount = size.sumBytes() + size.outputBytes() + VIEW_BYTES * views.size();
         return (CacheEntry) cache.getValue(key, byteCount, CacheEntry::new);
     }
 }

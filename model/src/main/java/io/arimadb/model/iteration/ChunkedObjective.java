@@ -15,6 +15,7 @@ import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.kernel.StatePrediction;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
@@ -34,6 +35,11 @@ import org.apache.commons.numbers.core.DD;
 public final class ChunkedObjective implements Objective {
     /** Workers cache histories of this length for every chunk of a series. */
     private static final int CACHED_HISTORY_LENGTH = 512;
+
+    /** A history up to this length is smaller than the states of the chunks that follow it on a worker, if those are long. */
+    private static final int LONG_CHUNK_HISTORY_LENGTH = 4096;
+
+    private static final int MIN_CHUNK_ROWS_PER_HISTORY_ROW = 16;
 
     /** A longer history is a transfer through the coordinator, which must cost less than the pass that it saves. */
     private static final int MAX_TRANSFERRED_HISTORY_LENGTH = 1 << 16;
@@ -113,25 +119,45 @@ public final class ChunkedObjective implements Objective {
 
     private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
         RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
-        int maxHistoryLength = Math.max(CACHED_HISTORY_LENGTH, MAX_TRANSFERRED_HISTORY_LENGTH / series.getChunkCount());
+
         if (options.seedStates()
                 && task.recurrence().getPrecision() == Precision.DOUBLE
-                && seededTask.getHistoryLength() <= maxHistoryLength) {
+                && seededTask.getHistoryLength() <= getMaxHistoryLength()) {
             Optional<CheckedPass> seededPass = runSeededPass(seededTask);
             if (seededPass.isPresent()) {
                 return seededPass.get();
             }
         }
+        // This can wait for another fit, which is not allowed under a reservation.
+        Optional<List<double[]>> predictedStates = options.seedStates()
+                        && options.lagging() != Lagging.PLAIN
+                        && groups.getGroupCount() > 1
+                        && groups.getGroupCount() == series.getChunkCount()
+                ? StatePrediction.predictStates(task, series)
+                : Optional.empty();
         long byteCount =
                 STATE_COPY_COUNT * groups.getStateBytes(task) + TaskSize.BYTES_PER_CHUNK * series.getChunkCount();
         return series.callWithMemory(
-                "the correction of boundary states", byteCount, () -> correctStates(task, groups, initialStates));
+                "the correction of boundary states",
+                byteCount,
+                () -> correctStates(task, groups, predictedStates.orElse(initialStates), predictedStates.isPresent()));
     }
 
-    private CheckedPass correctStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
+    private long getMaxHistoryLength() {
+        long meanChunkLength = series.getRowCount() / series.getChunkCount();
+        return Math.max(
+                MAX_TRANSFERRED_HISTORY_LENGTH / series.getChunkCount(),
+                Math.clamp(
+                        meanChunkLength / MIN_CHUNK_ROWS_PER_HISTORY_ROW,
+                        CACHED_HISTORY_LENGTH,
+                        LONG_CHUNK_HISTORY_LENGTH));
+    }
+
+    private CheckedPass correctStates(
+            RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates, boolean arePredicted) {
         ScannedPass pass = options.lagging() == Lagging.PLAIN
                 ? convergeByLagging(task, groups, initialStates)
-                : convergeByCorrection(task, groups, initialStates);
+                : convergeByCorrection(task, groups, initialStates, arePredicted);
         double mismatch = pass.isConverged() && areLanesConverged(task, pass.result())
                 ? pass.scan().mismatch().relative()
                         + task.getLaneMismatch(pass.result().sums())
@@ -159,15 +185,19 @@ public final class ChunkedObjective implements Objective {
                         0));
     }
 
-    private ScannedPass convergeByCorrection(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
+    private ScannedPass convergeByCorrection(
+            RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates, boolean arePredicted) {
         // The first group starts from the true state, and no group starts from the end state of the last one.
         int minRowCount = IntStream.range(1, groups.getGroupCount() - 1)
                 .map(groups::getRowCount)
                 .min()
                 .orElse(Integer.MAX_VALUE);
         CorrectionProgress progress = new CorrectionProgress(task, minRowCount);
+        if (arePredicted) {
+            progress.recordPrediction();
+        }
         // Lagged states that decay within each group cannot change an end state, so they are not sent.
-        List<double[]> states = minRowCount >= task.decayLength() ? List.of() : initialStates;
+        List<double[]> states = !arePredicted && minRowCount >= task.decayLength() ? List.of() : initialStates;
         boolean computesSums = groups.getGroupCount() == 1 || progress.areScansComplete();
         while (true) {
             ScannedPass pass = runPass(computesSums ? task : task.withOutput(Output.END_STATE), groups, states);

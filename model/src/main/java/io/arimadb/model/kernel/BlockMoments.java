@@ -15,9 +15,9 @@ import jdk.incubator.vector.DoubleVector;
  * whose weights are a polynomial of lower degree equals the same sum over these rows. They depend on no coefficient, so
  * all orders with one differencing share them.
  *
- * <p>Blocks are numbered backwards from the end of a lane. Block 0 has no moments. Rows before a lane count as zero.
+ * <p>Blocks are numbered backwards from the end of a lane. Rows before a lane count as zero.
  *
- * @param values indexed by block number minus 1, then node, then lane
+ * @param values indexed by block number, then node, then lane
  */
 record BlockMoments(double[] values) {
     static final int BLOCK_LENGTH = 2048;
@@ -53,9 +53,14 @@ record BlockMoments(double[] values) {
                 .memoize(key, BlockMoments.class, () -> computeMoments(rows, format, new double[length]));
     }
 
-    /** Returns the number of blocks with moments in a lane. */
+    /** Returns the number of blocks in a lane. */
     static int countBlocks(int laneLength) {
-        return (laneLength - 1) / BLOCK_LENGTH;
+        return Math.ceilDiv(laneLength, BLOCK_LENGTH);
+    }
+
+    /** Returns the distance from the last row of its lane of the element of {@link #values} at {@code index}. */
+    static int getLag(int index) {
+        return index / (NODE_COUNT * LANE_COUNT) * BLOCK_LENGTH + NODE_LAGS[index / LANE_COUNT % NODE_COUNT];
     }
 
     static int getNodeLag(int node) {
@@ -70,13 +75,13 @@ record BlockMoments(double[] values) {
     private static BlockMoments computeMoments(ChunkRows rows, DifferencedRows.Format format, double[] moments) {
         DifferencedRows lanes = rows.getLanes(format);
         int laneLength = rows.getLaneLength();
-        for (int step = 0; step < laneLength - BLOCK_LENGTH; ) {
+        for (int step = 0; step < laneLength; ) {
             int lag = laneLength - 1 - step;
             int firstRow = BLOCK_LENGTH - 1 - lag % BLOCK_LENGTH;
             int stepCount = Math.min(BLOCK_LENGTH - firstRow, MAX_TILE_LENGTH - step % MAX_TILE_LENGTH);
             int tileIndex = lanes.loadTile(step, stepCount, 0);
             for (int node = 0; node < NODE_COUNT; node += NODES_PER_LOOP) {
-                int momentIndex = ((lag / BLOCK_LENGTH - 1) * NODE_COUNT + node) * LANE_COUNT;
+                int momentIndex = (lag / BLOCK_LENGTH * NODE_COUNT + node) * LANE_COUNT;
                 for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
                     addTile(
                             lanes.getElements(),

@@ -42,17 +42,29 @@ public final class ChunkEvaluation {
         long seriesFirstRow = order.getConditioningRowCount() - firstRowIndex;
         firstRow = Math.clamp(seriesFirstRow, 0, rows.getRowCount());
         rowSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.createSingleLane(format));
-        startState = task.seeding() == Seeding.CHUNKS
-                ? seedStartState(rowSweep, graph, Math.clamp(seriesFirstRow, -task.decayLength(), 0))
-                : input.chunkInput();
         // Lanes that are not several times longer than their state cost more in boundaries than they save.
-        if (rows.getLaneLength() >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()) {
-            Sweep laneSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format));
-            lanes = new LaneIteration(
-                    new LaneStateCache(rows.getValues(), task, input), graph, laneSweep, rows, firstRow, startState);
+        Sweep laneSweep = rows.getLaneLength()
+                        >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()
+                ? new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format))
+                : null;
+        List<double[]> startStates;
+        if (task.seeding() != Seeding.CHUNKS) {
+            startStates = List.of(input.chunkInput());
+        } else if (laneSweep != null && task.decayLength() < Math.min(rows.getLaneLength(), -seriesFirstRow)) {
+            startStates = seedStartStates(laneSweep, graph, -task.decayLength());
         } else {
-            lanes = null;
+            startStates = seedStartStates(rowSweep, graph, Math.clamp(seriesFirstRow, -task.decayLength(), 0));
         }
+        startState = startStates.getFirst();
+        lanes = laneSweep == null
+                ? null
+                : new LaneIteration(
+                        new LaneStateCache(rows.getValues(), task, input),
+                        graph,
+                        laneSweep,
+                        rows,
+                        firstRow,
+                        startStates);
     }
 
     /** Returns the results of tasks whose output is the sums or the end state. They share one read of the chunk. */
@@ -106,10 +118,11 @@ public final class ChunkEvaluation {
         }
     }
 
-    private static double[] seedStartState(Sweep rowSweep, FilterGraph graph, long firstSeedRow) {
-        rowSweep.startAt(firstSeedRow, List.of(new double[0]));
-        rowSweep.runUntil(0, graph.stateKernels());
-        return rowSweep.getState(0);
+    /** Returns the state that each lane of {@code sweep} reaches from zero at {@code firstSeedStep}. */
+    private static List<double[]> seedStartStates(Sweep sweep, FilterGraph graph, long firstSeedStep) {
+        sweep.startAt(firstSeedStep, LaneIteration.ZERO_STATES);
+        sweep.runUntil(0, graph.stateKernels());
+        return sweep.getStates();
     }
 
     private TaskResult buildResult() {

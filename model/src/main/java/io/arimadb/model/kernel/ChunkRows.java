@@ -83,8 +83,15 @@ final class ChunkRows {
     }
 
     private void gatherLanes(long firstStep, int stepCount, double[] target) {
+        // The rows before a lane are those of the previous lane, which are one element earlier in memory.
+        boolean isWithinPreviousLane = -firstStep <= getLaneLength();
+        if (isWithinPreviousLane) {
+            long offset = (getLaneLength() + firstStep) * LANE_COUNT * Double.BYTES;
+            MemorySegment.copy(
+                    values.getSegment(), JAVA_DOUBLE_UNALIGNED, offset, target, 1, stepCount * LANE_COUNT - 1);
+        }
         double[] rows = new double[stepCount];
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
+        for (int lane = 0; lane < (isWithinPreviousLane ? 1 : LANE_COUNT); lane++) {
             readRows((long) lane * getLaneLength() + firstStep, stepCount, rows);
             for (int i = 0; i < stepCount; i++) {
                 target[i * LANE_COUNT + lane] = rows[i];

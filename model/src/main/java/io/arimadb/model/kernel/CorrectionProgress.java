@@ -39,6 +39,11 @@ public final class CorrectionProgress {
         passCount++;
     }
 
+    /** Counts a {@link StatePrediction} as the pass that it replaces. */
+    public void recordPrediction() {
+        passCount++;
+    }
+
     /** Returns whether the latest pass started from the true states. */
     public boolean isConverged() {
         return isConverged;

@@ -2,6 +2,7 @@ package io.arimadb.model.kernel;
 
 import static io.arimadb.model.kernel.BlockMoments.BLOCK_LENGTH;
 import static io.arimadb.model.kernel.BlockMoments.NODE_COUNT;
+import static io.arimadb.model.kernel.VectorKernel.SPECIES;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.DoubleDoubles;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * The state that a unit input leaves many rows later. It is smooth if all slow MA roots are near 1, so a lane's {@link
@@ -37,7 +39,7 @@ final class ImpulseResponse {
     /** The state after {@code arLag + 1} steps from zero, for a unit input at each of the steps from {@code -arLag} to 0. */
     private final List<double[]> initialResponses;
 
-    /** The response at the end of a lane to each node of each block, in the order of {@link BlockMoments#values}. */
+    /** The response at the end of a lane to each node of each block from block 1, in the order of {@link BlockMoments#values}. */
     private final List<double[]> blockResponses = new ArrayList<>();
 
     /** The last {@link BlockMoments#NODE_COUNT} of {@link #blockResponses}, before rounding. */
@@ -57,15 +59,49 @@ final class ImpulseResponse {
 
     /** Returns the response of {@code recurrence}, or nothing if moments would not give its states, or save little. */
     static Optional<ImpulseResponse> create(Recurrence recurrence) {
-        if (recurrence.getPrecision() != Precision.DOUBLE
-                || recurrence.getShape().hasMean()
-                || recurrence.getShape().order().isSeasonal()
-                || recurrence.getGraphs().exact().getStateLength() > MAX_STATE_LENGTH
-                || recurrence.computeDecayLength() < MIN_DECAY_LENGTH) {
+        if (!supportsRecurrence(recurrence) || recurrence.computeDecayLength() < MIN_DECAY_LENGTH) {
             return Optional.empty();
         }
         return Optional.of(new ImpulseResponse(recurrence.withPrecision(Precision.COMPENSATED)))
                 .filter(response -> Arrays.stream(PROBE_LAGS).allMatch(response::isInterpolatedAt));
+    }
+
+    /** Returns whether the state of {@code recurrence} is short, in doubles, and linear in its differenced rows. */
+    static boolean supportsRecurrence(Recurrence recurrence) {
+        return recurrence.getPrecision() == Precision.DOUBLE
+                && !recurrence.getShape().hasMean()
+                && !recurrence.getShape().order().isSeasonal()
+                && recurrence.getGraphs().exact().getStateLength() <= MAX_STATE_LENGTH;
+    }
+
+    /**
+     * Returns the largest error in a block of the interpolant of {@code response}, relative to that block's magnitude in
+     * {@code initialResponse} and {@code nodeResponses}.
+     *
+     * @param basis the weight of each node in the interpolant
+     */
+    static double measureInterpolationError(
+            FilterGraph graph,
+            double[] response,
+            double[] initialResponse,
+            List<double[]> nodeResponses,
+            double[] basis) {
+        double[] errors = response.clone();
+        double[] magnitudes = initialResponse.clone();
+        for (int node = 0; node < basis.length; node++) {
+            double[] nodeResponse = nodeResponses.get(node);
+            for (int i = 0; i < errors.length; i++) {
+                errors[i] -= basis[node] * nodeResponse[i];
+                magnitudes[i] = Math.max(Math.abs(magnitudes[i]), Math.abs(nodeResponse[i]));
+            }
+        }
+        double error = 0;
+        for (StateBlock block : graph.stateBlocks()) {
+            error = Math.max(
+                    error,
+                    block.computeMaxNorm(errors, 1) / Math.max(Double.MIN_NORMAL, block.computeMaxNorm(magnitudes, 1)));
+        }
+        return error;
     }
 
     /**
@@ -77,10 +113,10 @@ final class ImpulseResponse {
         int laneLength = rows.getLaneLength();
         double[] moments =
                 BlockMoments.getMoments(rows, laneRecurrence.getRowFormat()).values();
-        double[][] responses = getBlockResponses(BlockMoments.countBlocks(laneLength));
+        double[][] responses = getBlockResponses(BlockMoments.countBlocks(laneLength) - 1);
         double[] sums = new double[LANE_COUNT * laneStates.getFirst().length];
         for (int node = responses.length - 1; node >= 0; node--) {
-            addOuterProduct(responses[node], moments, node * LANE_COUNT, sums);
+            addOuterProduct(responses[node], moments, (NODE_COUNT + node) * LANE_COUNT, sums);
         }
         // The AR filters read rows before the start of a sweep: those before the lane are in no block, and those before
         // the last block are in both parts.
@@ -103,8 +139,13 @@ final class ImpulseResponse {
     }
 
     private static void addOuterProduct(double[] response, double[] laneValues, int laneIndex, double[] sums) {
-        for (int i = 0; i < sums.length; i++) {
-            sums[i] += response[i / LANE_COUNT] * laneValues[laneIndex + i % LANE_COUNT];
+        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            DoubleVector values = DoubleVector.fromArray(SPECIES, laneValues, laneIndex + lane);
+            for (int i = 0; i < sums.length / LANE_COUNT; i++) {
+                values.mul(DoubleVector.broadcast(SPECIES, response[i]))
+                        .add(DoubleVector.fromArray(SPECIES, sums, i * LANE_COUNT + lane))
+                        .intoArray(sums, i * LANE_COUNT + lane);
+            }
         }
     }
 
@@ -119,21 +160,15 @@ final class ImpulseResponse {
     }
 
     private boolean isInterpolatedAt(int lag) {
-        double[] errors = roundState(computeResponse(lag));
-        double[] magnitudes = roundState(initialResponses.getLast());
-        for (int node = 0; node < NODE_COUNT; node++) {
-            double[] response = blockResponses.get(node);
-            for (int i = 0; i < errors.length; i++) {
-                errors[i] -= BlockMoments.getBasisValue(node, lag) * response[i];
-                magnitudes[i] = Math.max(Math.abs(magnitudes[i]), Math.abs(response[i]));
-            }
-        }
-        for (StateBlock block : graph.stateBlocks()) {
-            if (!(block.computeMaxNorm(errors, 1) <= MAX_INTERPOLATION_ERROR * block.computeMaxNorm(magnitudes, 1))) {
-                return false;
-            }
-        }
-        return true;
+        double[] basis = new double[NODE_COUNT];
+        Arrays.setAll(basis, node -> BlockMoments.getBasisValue(node, lag));
+        return measureInterpolationError(
+                        graph,
+                        roundState(computeResponse(lag)),
+                        roundState(initialResponses.getLast()),
+                        blockResponses,
+                        basis)
+                <= MAX_INTERPOLATION_ERROR;
     }
 
     /** Returns the state at the end of a lane, for a unit input {@code lag} rows before the last row of block 1. */
@@ -142,12 +177,7 @@ final class ImpulseResponse {
     }
 
     private double[] runImpulse(int impulseStep) {
-        DifferencedRows.Source source =
-                (firstStep, stepCount, target) -> Arrays.setAll(target, i -> firstStep + i == impulseStep ? 1 : 0);
-        DifferencedRows.Format format = new DifferencedRows.Format(List.of(), Precision.COMPENSATED);
-        Sweep sweep =
-                new Sweep(recurrence, graph, KernelKind.SCALAR, new DifferencedRows(source, 1, arLag + 1, format));
-        sweep.startAt(0, List.of(new double[0]));
+        Sweep sweep = Sweep.createWithImpulse(recurrence, impulseStep);
         sweep.runUntil(arLag + 1, graph.stateKernels());
         return sweep.getState(0);
     }
@@ -156,7 +186,7 @@ final class ImpulseResponse {
         return StateTransfer.BY_FACTOR.propagateChange(recurrence, graph, state, rowCount);
     }
 
-    private static double[] roundState(double[] state) {
+    static double[] roundState(double[] state) {
         return DoubleDoubles.getHighParts(Precision.COMPENSATED.decodeNumbers(state));
     }
 }

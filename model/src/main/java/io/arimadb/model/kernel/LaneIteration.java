@@ -4,7 +4,6 @@ import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.apache.commons.numbers.core.DD;
  * those, and sweeps repeat until they converge.
  */
 final class LaneIteration {
-    private static final List<double[]> ZERO_STATES = Collections.nCopies(LANE_COUNT, new double[0]);
+    static final List<double[]> ZERO_STATES = Collections.nCopies(LANE_COUNT, new double[0]);
 
     /** A shorter sweep costs about as much as the cache. */
     private static final int MIN_CACHED_STEP_COUNT = 1024;
@@ -48,20 +47,28 @@ final class LaneIteration {
      * Prepares the first sweep.
      *
      * @param firstRow the first row that has a residual, which must be in lane 0
-     * @param startState the true state at {@code firstRow}, which is zero unless that is 0
+     * @param knownStates the true state of lane 0 at {@code firstRow}, which is zero unless that is 0, and optionally those of all other lanes
      */
     LaneIteration(
-            LaneStateCache cache, FilterGraph graph, Sweep sweep, ChunkRows rows, int firstRow, double[] startState) {
+            LaneStateCache cache,
+            FilterGraph graph,
+            Sweep sweep,
+            ChunkRows rows,
+            int firstRow,
+            List<double[]> knownStates) {
         task = cache.task();
         this.cache = cache;
         this.graph = graph;
         this.sweep = sweep;
         laneLength = rows.getLaneLength();
         this.firstRow = firstRow;
-        this.startState = startState;
+        startState = knownStates.getFirst();
         progress = new CorrectionProgress(task, laneLength);
         isSeeded = task.seeding() != Seeding.NONE && task.decayLength() < laneLength;
-        if (progress.areScansComplete()) {
+        if (knownStates.size() == LANE_COUNT) {
+            startStates = knownStates;
+        }
+        if (knownStates.size() == LANE_COUNT || progress.areScansComplete()) {
             startSweep(true);
             return;
         }
@@ -120,9 +127,9 @@ final class LaneIteration {
     /** Scans the lanes after a complete sweep, and prepares the next sweep if they have not converged. */
     void finishSweep() {
         if (isZeroSweep) {
-            finishZeroSweep(getLaneStates());
+            finishZeroSweep(sweep.getStates());
         } else {
-            scanLanes(getLaneStates());
+            scanLanes(sweep.getStates());
         }
     }
 
@@ -144,7 +151,7 @@ final class LaneIteration {
     private List<double[]> interpolateZeroSweep(ImpulseResponse response, ChunkRows rows) {
         sweep.startAt(laneLength - BlockMoments.BLOCK_LENGTH, ZERO_STATES);
         advanceSweep(laneLength);
-        List<double[]> laneStates = getLaneStates();
+        List<double[]> laneStates = sweep.getStates();
         response.addEarlierBlocks(task.recurrence(), rows, laneStates);
         return laneStates;
     }
@@ -191,13 +198,5 @@ final class LaneIteration {
             computesSums = areStatesTrue && task.output() == Output.SUMS;
             sweep.startAt(0, startStates);
         }
-    }
-
-    private List<double[]> getLaneStates() {
-        List<double[]> states = new ArrayList<>();
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
-            states.add(sweep.getState(lane));
-        }
-        return states;
     }
 }

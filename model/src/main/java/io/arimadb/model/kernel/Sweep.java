@@ -1,6 +1,7 @@
 package io.arimadb.model.kernel;
 
 import io.arimadb.model.kernel.Program.Operand;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
@@ -44,6 +45,20 @@ final class Sweep {
                 new DifferencedRows(
                         source, 1, Long.MAX_VALUE, new DifferencedRows.Format(List.of(), recurrence.getPrecision())));
         sweep.signals.replaceOne(NEGLIGIBLE_INPUT);
+        return sweep;
+    }
+
+    /** Returns a single lane of the exact form at step 0 and with a state of zero, whose input is 1 at {@code impulseStep} only. */
+    static Sweep createWithImpulse(Recurrence recurrence, int impulseStep) {
+        DifferencedRows.Source source =
+                (firstStep, stepCount, target) -> Arrays.setAll(target, i -> firstStep + i == impulseStep ? 1 : 0);
+        DifferencedRows.Format format = new DifferencedRows.Format(List.of(), recurrence.getPrecision());
+        Sweep sweep = new Sweep(
+                recurrence,
+                recurrence.getGraphs().exact(),
+                KernelKind.SCALAR,
+                new DifferencedRows(source, 1, Long.MAX_VALUE, format));
+        sweep.startAt(0, List.of(new double[0]));
         return sweep;
     }
 
@@ -96,6 +111,14 @@ final class Sweep {
 
     double[] getState(int lane) {
         return signals.getState(lane);
+    }
+
+    List<double[]> getStates() {
+        List<double[]> states = new ArrayList<>();
+        for (int lane = 0; lane < laneCount; lane++) {
+            states.add(signals.getState(lane));
+        }
+        return states;
     }
 
     /** Adds the recurrence's sums over all lanes, in lane order, to {@code sums}, and restarts them from zero. */

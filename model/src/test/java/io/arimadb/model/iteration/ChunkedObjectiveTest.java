@@ -16,6 +16,7 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
+import io.arimadb.model.kernel.ChunkMomentsTask;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
@@ -260,6 +261,48 @@ class ChunkedObjectiveTest {
         });
         assertThat(recordMismatches(series, FitOptions.DEFAULT, FAST_DECAY)).hasSize(1);
         assertThat(recordMismatches(rows, UNSEEDED, FAST_DECAY)).hasSize(2);
+    }
+
+    /** The root decays in about 1,700 rows, more than the history that a series of 64 short chunks would get. */
+    @Test
+    void longChunksAreSeededFromALongerHistory() {
+        double[] values = generateNoise(64 * 32_771);
+        double[] coefficients = {0.3, 0.977, 0.01};
+        List<Double> mismatches = new ArrayList<>();
+        Objective objective = new ChunkedObjective(
+                LocalSeries.of(values, 64),
+                OVER_DIFFERENCED,
+                FitOptions.DEFAULT,
+                (_, mismatch) -> mismatches.add(mismatch));
+
+        assertClose(
+                objective.evaluate(coefficients, HESSIAN),
+                evaluateSequentially(values, OVER_DIFFERENCED, coefficients),
+                1e-11);
+        assertThat(mismatches).hasSize(1);
+    }
+
+    @Test
+    void wrongPredictionIsDetectedAndCorrected() {
+        double[] values = generateNoise(200_000);
+        LocalSeries rows = LocalSeries.of(values, 4);
+        InterceptedSeries series = new InterceptedSeries(rows, (task, chunkInputs) -> {
+            TaskResult result = rows.runTask(task, chunkInputs);
+            if (task instanceof ChunkMomentsTask) {
+                result.chunkOutputs().get(1)[0] += 1e-4;
+            }
+            return result;
+        });
+        List<Double> mismatches = new ArrayList<>();
+        Objective objective = new ChunkedObjective(
+                series, OVER_DIFFERENCED, FitOptions.DEFAULT, (_, mismatch) -> mismatches.add(mismatch));
+
+        assertClose(
+                objective.evaluate(NEAR_UNIT_ROOT, HESSIAN),
+                evaluateSequentially(values, OVER_DIFFERENCED, NEAR_UNIT_ROOT),
+                1e-10);
+        assertThat(mismatches).hasSize(2);
+        assertThat(mismatches.getFirst()).isBetween(1e-6, 1e-2);
     }
 
     @Test

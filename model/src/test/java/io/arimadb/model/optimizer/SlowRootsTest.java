@@ -30,16 +30,17 @@ class SlowRootsTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
-            value = {"FEEDERS; 3; (4,2,3)", "FEEDERS; 7; (5,2,3)", "ARIMA; 4; (3,1,2)", "ARIMA; 20; (2,1,2)"})
-    void oneEvaluationInDoublesConfirmsTheMinimum(SeriesSpec.Shape shape, long seed, String text) {
+            value = {"FEEDERS; 3; (4,2,3); 1", "FEEDERS; 7; (5,2,3); 1", "ARIMA; 4; (3,1,2); 1", "ARIMA; 20; (2,1,2); 2"
+            })
+    void oneEvaluationInDoublesConfirmsTheMinimum(SeriesSpec.Shape shape, long seed, String text, int passCount) {
         double[] values = new double[ROW_COUNT];
         new SeriesGenerator(new SeriesSpec(ROW_COUNT, List.of(), 0, List.of(), 0, 1, seed, false, shape))
                 .generateValues(values, ROW_COUNT);
         LocalSeries series = LocalSeries.of(values, 4);
         Order order = Order.parse(text);
         FittedModel model = Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE);
-        // A second evaluation would take two more passes.
-        assertThat(model.passCount()).isLessThanOrEqualTo(3);
+        // The last case also has a root at -0.93, so its states take a pass.
+        assertThat(model.passCount()).isEqualTo(passCount);
         assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
     }
 

@@ -6,6 +6,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.GapProducts;
 import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.kernel.ChunkMomentsTask;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
@@ -57,6 +58,7 @@ public final class TaskMessages {
                 message.getEnergyBuilder()
                         .addAllDifferencing(task.differencing().periods())
                         .setCenter(task.center());
+            case ChunkMomentsTask task -> message.getChunkMomentsBuilder().setDifferenceCount(task.differenceCount());
             case ResidualRangeTask task ->
                 message.getResidualRangeBuilder()
                         .setPlanTask(encodeRecurrenceTask(task.planTask()))
@@ -99,6 +101,7 @@ public final class TaskMessages {
                 new EnergyTask(
                         decodeDifferencing(message.getEnergy().getDifferencingList()),
                         message.getEnergy().getCenter());
+            case CHUNK_MOMENTS -> new ChunkMomentsTask(message.getChunkMoments().getDifferenceCount());
             case RESIDUAL_RANGE -> {
                 ResidualRangeTaskMessage task = message.getResidualRange();
                 yield new ResidualRangeTask(

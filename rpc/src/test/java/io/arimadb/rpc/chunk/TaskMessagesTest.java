@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.GapProducts;
 import io.arimadb.model.forecast.GapResiduals;
+import io.arimadb.model.kernel.ChunkMomentsTask;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
@@ -42,6 +43,7 @@ class TaskMessagesTest {
                 new SummaryTask(differencing, 1024, 1.5, new FixedPoint(0)),
                 new SummaryTask(Differencing.NONE, 1024, 1.5, new FixedPoint(-40)),
                 new EnergyTask(differencing, 0.1),
+                new ChunkMomentsTask(2),
                 new ResidualRangeTask(planTask, 1L << 32, 1L << 33, 7),
                 new ResidualSummaryTask(planTask, 51, 20, 0.25),
                 residuals,
