@@ -1,5 +1,7 @@
 package io.arimadb.benchmarks;
 
+import io.arimadb.benchmarks.search.GapsBenchmark;
+
 import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.analysts.CorrectionsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
@@ -29,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             RankCommand.class,
             AnalystsBenchmark.class,
             CorrectionsBenchmark.class,
+GapsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
             OverloadBenchmark.class,

@@ -75,6 +75,14 @@ public record SearchClient(Connection connection, String table, long keyStep) {
         return copy;
     }
 
+    /** Replaces a table that has the rows for which the SQL {@code condition} holds. */
+    SearchClient copyRows(String condition) throws SQLException {
+        SearchClient copy = new SearchClient(connection, table + "_copy", keyStep);
+        copy.dropTable();
+        execute("CREATE TABLE %s WITH (time_column = 'ts') AS SELECT ts, value FROM %s WHERE %s".formatted(copy.table, table, condition));
+        return copy;
+    }
+
     public void dropTable() throws SQLException {
         execute("DROP TABLE IF EXISTS " + table);
     }
