@@ -36,8 +36,8 @@ public final class GridSorter {
     private int slotCount;
     private int filledCount;
 
-    /** The first {@code count} values, which are finite and have the keys {@code firstKey + index * keyStep}. */
-    public record FullGrid(long firstKey, long keyStep, double[] values, int count) {}
+    /** The first {@code count} values have the keys {@code firstKey + index * keyStep}. Each is finite, or NaN in an empty slot. */
+    public record Slots(long firstKey, long keyStep, double[] values, int count) {}
 
     /** Starts a sort of at most {@code maxPairCount} pairs with keys in {@code range}. Earlier results become invalid. */
     public void reset(KeyRange range, int maxPairCount) {
@@ -74,9 +74,12 @@ public final class GridSorter {
         return slotCount > 1 && filledCount == slotCount && overflow.size() == 0;
     }
 
-    /** Requires that {@link #fillSlots} returned true. */
-    public FullGrid getFullGrid() {
-        return new FullGrid(firstSlotKey, step.value(), slots, slotCount);
+    /** Returns, after {@link #fillSlots}, whether there are retained pairs and each has a slot. */
+ public boolean hasAllPairsInSlots() { return filledCount > 0 && overflow.size() == 0; }
+
+ /** Requires {@link #fillSlots}. */
+    public Slots getSlots() {
+        return new Slots(firstSlotKey, step.value(), slots, slotCount);
     }
 
     /** Returns the retained pairs in key order. Can be called once, after {@link #fillSlots}. */

@@ -84,7 +84,7 @@ class KeyValueSorterTest {
         assertThat(fillGrid(sorter, 0, 1)).isFalse();
         assertThat(fillGrid(sorter, KeyValueBuffer.NULL_VALUE, 0)).isTrue();
 
-        GridSorter.FullGrid grid = sorter.getFullGrid();
+        GridSorter.Slots grid = sorter.getSlots();
         assertThat(grid.firstKey()).isEqualTo(-993);
         assertThat(grid.keyStep()).isEqualTo(10);
         assertThat(Arrays.copyOf(grid.values(), grid.count()))

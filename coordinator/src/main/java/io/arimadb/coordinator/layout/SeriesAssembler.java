@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.model.readings.KeyRuns;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -134,10 +136,9 @@ final class SeriesAssembler {
             List<GridStatistics> nonEmptyScans =
                     scans.stream().filter(scan -> scan.readingCount() > 0).toList();
             for (int i = 1; i < nonEmptyScans.size(); i++) {
-                long[] keys = {
-                    nonEmptyScans.get(i - 1).last().key(), nonEmptyScans.get(i).firstKey()
-                };
-                defects.addAll(Defect.listGaps(plan.grid(), keys, keys.length, 1));
+                long lastKey = nonEmptyScans.get(i - 1).last().key();
+ KeyRuns keys = KeyRuns.createProgression(lastKey, nonEmptyScans.get(i).firstKey() - lastKey, 2);
+ defects.addAll(Defect.listGaps(plan.grid(), keys, 1));
             }
         }
         return new SeriesDefects(

@@ -35,7 +35,7 @@ record RecentReadings(double[] values, boolean startsSeries) {
         }
         Readings readings = new Readings(
                 Arrays.copyOfRange(keys, start, count), Arrays.copyOfRange(values, start, count), count - start);
-        return new RecentReadings(fill.fillGaps(readings, grid, null).values(), count - start == endRowIndex);
+        return new RecentReadings(fill.fillGaps(readings, grid).values(), count - start == endRowIndex);
     }
 
     /** Reads as many readings as the forecasts of {@code model} and their intervals depend on. */

@@ -1,7 +1,10 @@
 package io.arimadb.model.readings;
 
+import java.util.function.IntToDoubleFunction;
+
+import static io.arimadb.model.readings.WindowSums.DISTANCES_PER_SCAN;
+
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * A least-squares autoregression with an intercept, on a subset of the lags.
@@ -11,18 +14,17 @@ import java.util.stream.IntStream;
  * @param deviation the root mean square of the residuals. The error of the weights adds the variance that it lacks
  */
 record Autoregression(int[] lags, double[] weights, double intercept, double deviation) {
-    /** Requires {@code values} to be centered, and to outnumber the last lag and the number of lags together. */
-    static Autoregression fit(double[] values, int[] lags) {
-        int maxLag = lags[lags.length - 1];
-        int equationCount = values.length - maxLag;
-        double total = sumRange(values, 0, values.length);
-        double[] means = Arrays.stream(lags)
-                .mapToDouble(lag -> (total
-                                - sumRange(values, 0, maxLag - lag)
-                                - sumRange(values, values.length - lag, values.length))
-                        / equationCount)
-                .toArray();
-        double[][] covariances = computeProducts(values, lags);
+    /** Requires the first {@code count} of {@code values} to be nearly centered, and to outnumber the last lag and the number of lags together. */
+    static Autoregression fit(double[] values, int count, int[] lags) {
+ int maxLag = lags[lags.length - 1];
+ int equationCount = count - maxLag;
+ double[] means = new double[lags.length];
+ double sum = WindowSums.sumRange(values, maxLag, count);
+ for (int i = 0, lag = 0; i < lags.length; i++) {
+   for (; lag < lags[i]; lag++) { sum += values[maxLag - lag - 1] - values[count - lag - 1]; }
+   means[i] = sum / equationCount;
+ }
+ double[][] covariances = computeProducts(values, count, lags);
         ProfileCholesky normalEquations = new ProfileCholesky(new int[lags.length - 1]);
         double[] rightSide = new double[lags.length - 1];
         for (int i = 0; i < lags.length; i++) {
@@ -37,7 +39,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         }
         normalEquations.factorize();
         normalEquations.solveLower(rightSide);
-        double sumOfSquares = covariances[0][0] - sumProducts(rightSide, 0, 0, rightSide.length);
+        double sumOfSquares = covariances[0][0] - WindowSums.sumProducts(rightSide, 0, 0, rightSide.length);
         normalEquations.solveUpper(rightSide);
         double[] weights = new double[lags.length];
         weights[0] = 1;
@@ -49,12 +51,12 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         return new Autoregression(lags, weights, intercept, Math.sqrt(Math.max(0, sumOfSquares) / equationCount));
     }
 
-    int getMaxLag() {
+    private int getMaxLag() {
         return lags[lags.length - 1];
     }
 
     /** Returns the weight of every lag, followed by {@code paddingLength} zeros. */
-    double[] getPolynomial(int paddingLength) {
+    private double[] getPolynomial(int paddingLength) {
         double[] polynomial = new double[getMaxLag() + paddingLength + 1];
         for (int i = 0; i < lags.length; i++) {
             polynomial[lags[i]] = weights[i];
@@ -62,34 +64,88 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         return polynomial;
     }
 
-    /** Writes the residuals of the rows from {@code start} to at least {@code end}, and returns the row after the last. */
-    int computeResiduals(double[] values, int start, int end, double[] residuals) {
-        int row = start;
-        for (; row < end && row + 4 <= values.length; row += 4) {
-            double sum0 = -intercept;
-            double sum1 = -intercept;
-            double sum2 = -intercept;
-            double sum3 = -intercept;
-            for (int i = 0; i < lags.length; i++) {
-                int first = row - lags[i];
-                sum0 += weights[i] * values[first];
-                sum1 += weights[i] * values[first + 1];
-                sum2 += weights[i] * values[first + 2];
-                sum3 += weights[i] * values[first + 3];
-            }
-            residuals[row] = sum0;
-            residuals[row + 1] = sum1;
-            residuals[row + 2] = sum2;
-            residuals[row + 3] = sum3;
-        }
-        for (; row < end; row++) {
-            residuals[row] = -intercept;
-            for (int i = 0; i < lags.length; i++) {
-                residuals[row] += weights[i] * values[row - lags[i]];
-            }
-        }
-        return row;
+    /**
+ * Replaces the values at {@code missingRows} with a draw from their distribution given the others among the first {@code count}.
+ * The residuals are linear in those values, whose precision matrix is thus banded. The rows before the last lag keep their values.
+ *
+ * @param noise gives a standard normal value for each index of {@code missingRows}
+ */
+void redrawValues(double[] values, int count, int[] missingRows, IntToDoubleFunction noise) {
+  int maxLag = getMaxLag();
+  double[] polynomial = getPolynomial(0);
+  double[] weightProducts = new double[maxLag + 1];
+  for (int i = 0; i < lags.length; i++) {
+      for (int j = 0; j <= i; j++) {
+          weightProducts[lags[i] - lags[j]] += weights[i] * weights[j];
+      }
+  }
+  int[] distances = listNonzeroIndexes(weightProducts);
+  double offset = intercept * WindowSums.sumRange(weights, 0, weights.length);
+  int[] firstColumns = findFirstColumns(missingRows);
+  ProfileCholesky precision = new ProfileCholesky(firstColumns);
+  double[] steps = new double[missingRows.length];
+  for (int i = 0; i < steps.length; i++) {
+      int row = missingRows[i];
+      if (row < maxLag) { continue; }
+      int residualCount = count - row;
+      steps[i] = residualCount > maxLag ? offset - filterSymmetrically(values, row, weightProducts, distances) : -computeLastGradient(values, count, row);
+      for (int j = i; j >= firstColumns[i] && missingRows[j] >= maxLag; j--) {
+          int distance = row - missingRows[j];
+          precision.addEntry(i, j, residualCount > maxLag - distance ? weightProducts[distance] : WindowSums.sumProducts(polynomial, distance, 0, residualCount));
+      }
+  }
+  precision.factorize();
+  precision.solveLower(steps);
+  for (int i = 0; i < steps.length; i++) {
+      steps[i] += deviation * noise.applyAsDouble(i);
+  }
+  precision.solveUpper(steps);
+  for (int i = 0; i < steps.length; i++) {
+      values[missingRows[i]] += steps[i];
+  }
+}
+
+/** {@code distances} lists the nonzero {@code taps}, the first of which is at distance 0. */
+private static double filterSymmetrically(double[] values, int row, double[] taps, int[] distances) {
+  double sum = taps[0] * values[row];
+  for (int i = 1; i < distances.length; i++) {
+     sum += taps[distances[i]] * (values[row - distances[i]] + values[row + distances[i]]);
+  }
+  return sum;
+}
+
+/** Returns half the derivative of the sum of squares by the value at {@code row}, some of whose residuals are past the end. */
+private double computeLastGradient(double[] values, int count, int row) {
+  double gradient = 0;
+  for (int k = 0; k < lags.length && row + lags[k] < count; k++) {
+    double residual = -intercept;
+    for (int i = 0; i < lags.length; i++) {
+       residual += weights[i] * values[row + lags[k] - lags[i]];
     }
+    gradient += weights[k] * residual;
+  }
+  return gradient;
+}
+
+private int[] findFirstColumns(int[] missingRows) {
+    int[] firstColumns = new int[missingRows.length];
+    for (int i = 0, column = 0; i < firstColumns.length; i++) {
+        while (missingRows[i] - missingRows[column] > getMaxLag()) {
+            column++;
+        }
+        firstColumns[i] = column;
+    }
+    return firstColumns;
+}
+
+private static int[] listNonzeroIndexes(double[] values) {
+  int[] indexes = new int[values.length];
+  int count = 0;
+  for (int i = 0; i < values.length; i++) {
+    if (values[i] != 0) { indexes[count++] = i; }
+  }
+  return Arrays.copyOf(indexes, count);
+}
 
     /** Given this model of a series' differences minus {@code center}, returns the same model of the series. */
     Autoregression integrate(int differenceCount, double center) {
@@ -99,77 +155,37 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
                 polynomial[lag] -= polynomial[lag - 1];
             }
         }
-        int[] levelLags = IntStream.range(0, polynomial.length)
-                .filter(lag -> polynomial[lag] != 0)
-                .toArray();
-        return new Autoregression(
-                levelLags,
-                Arrays.stream(levelLags).mapToDouble(lag -> polynomial[lag]).toArray(),
-                intercept + center * sumRange(weights, 0, weights.length),
-                deviation);
-    }
+        int[] levelLags = listNonzeroIndexes(polynomial);
+ double[] levelWeights = new double[levelLags.length];
+ Arrays.setAll(levelWeights, i -> polynomial[levelLags[i]]);
+ return new Autoregression(levelLags, levelWeights, intercept + center * WindowSums.sumRange(weights, 0, weights.length), deviation); }
 
     /** Returns the lower triangle of the products of the lagged columns. Pairs at one distance share a scan of the values. */
-    private static double[][] computeProducts(double[] values, int[] lags) {
+    private static double[][] computeProducts(double[] values, int count, int[] lags) {
         int maxLag = lags[lags.length - 1];
-        double[] totals = new double[maxLag + 4];
-        boolean[] isSummed = new boolean[maxLag / 4 + 1];
-        double[][] products = new double[lags.length][lags.length];
+        double[] totals = new double[maxLag + DISTANCES_PER_SCAN];
+        boolean[] isSummed = new boolean[maxLag / DISTANCES_PER_SCAN + 1];
+        double[][] products = new double[lags.length][];
         for (int i = 0; i < lags.length; i++) {
+            products[i] = new double[i + 1];
             for (int j = 0; j <= i; j++) {
+                if (j > 0 && lags[i - 1] == lags[i] - 1 && lags[j - 1] == lags[j] - 1) {
+                    products[i][j] = products[i - 1][j - 1]
+                            + values[maxLag - lags[i]] * values[maxLag - lags[j]]
+                            - values[count - lags[i]] * values[count - lags[j]];
+                    continue;
+                }
                 int distance = lags[i] - lags[j];
-                if (!isSummed[distance / 4]) {
-                    isSummed[distance / 4] = true;
-                    sumFourDistances(values, distance / 4 * 4, totals);
+                int scan = distance / DISTANCES_PER_SCAN;
+                if (!isSummed[scan]) {
+                    isSummed[scan] = true;
+                    WindowSums.sumDistances(values, count, scan * DISTANCES_PER_SCAN, totals);
                 }
                 products[i][j] = totals[distance]
-                        - sumProducts(values, distance, 0, maxLag - lags[i])
-                        - sumProducts(values, distance, values.length - lags[i], values.length - distance);
+                        - WindowSums.sumProducts(values, distance, 0, maxLag - lags[i])
+                        - WindowSums.sumProducts(values, distance, count - lags[i], count - distance);
             }
         }
         return products;
-    }
-
-    /** Four independent sums hide the latency of an addition. */
-    private static void sumFourDistances(double[] values, int firstDistance, double[] totals) {
-        int end = Math.max(0, values.length - firstDistance - 3);
-        double sum0 = 0;
-        double sum1 = 0;
-        double sum2 = 0;
-        double sum3 = 0;
-        for (int i = 0; i < end; i++) {
-            double value = values[i];
-            sum0 += value * values[i + firstDistance];
-            sum1 += value * values[i + firstDistance + 1];
-            sum2 += value * values[i + firstDistance + 2];
-            sum3 += value * values[i + firstDistance + 3];
-        }
-        double[] sums = {sum0, sum1, sum2, sum3};
-        for (int distance = firstDistance; distance < firstDistance + 4; distance++) {
-            totals[distance] =
-                    sums[distance - firstDistance] + sumProducts(values, distance, end, values.length - distance);
-        }
-    }
-
-    static double sumProducts(double[] values, int distance, int start, int end) {
-        double evenSum = 0;
-        double oddSum = 0;
-        int i = start;
-        for (; i + 1 < end; i += 2) {
-            evenSum += values[i] * values[i + distance];
-            oddSum += values[i + 1] * values[i + 1 + distance];
-        }
-        return evenSum + oddSum + (i < end ? values[i] * values[i + distance] : 0);
-    }
-
-    static double sumRange(double[] values, int start, int end) {
-        double evenSum = 0;
-        double oddSum = 0;
-        int i = start;
-        for (; i + 1 < end; i += 2) {
-            evenSum += values[i];
-            oddSum += values[i + 1];
-        }
-        return evenSum + oddSum + (i < end ? values[i] : 0);
     }
 }

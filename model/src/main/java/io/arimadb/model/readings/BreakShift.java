@@ -40,12 +40,12 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     private record Side(List<PairedStatsAccumulator> levels, StatsAccumulator slopes) {}
 
     /** Returns the index of each reading that ends a break. */
-    public static int[] findBreakEnds(Readings readings, TimeGrid grid, GapFill fill) {
-        long[] keys = readings.keys();
-        return IntStream.range(1, readings.count())
-                .filter(i -> fill.isBreak(grid.countMissing(keys[i - 1], keys[i])))
-                .toArray();
-    }
+    public static List<Integer> findBreakEnds(KeyRuns keys, TimeGrid grid, GapFill fill) {
+  List<Integer> endIndexes = new ArrayList<>();
+  GapLayout.visitGaps(keys, grid, null, (endIndex, missingCount) -> {
+    if (fill.isBreak(missingCount)) { endIndexes.add(endIndex); }
+  });
+  return endIndexes; }
 
     /**
      * Measures the break before the reading at {@code endIndex}.
@@ -126,26 +126,22 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     }
 
     static List<BreakShift> findAll(Readings series, TimeGrid grid, GapFill fill) {
-        List<Break> breaks = Arrays.stream(findBreakEnds(series, grid, fill))
-                .mapToObj(endIndex -> measureBreak(series, endIndex, grid, fill))
+        List<Break> breaks = findBreakEnds(KeyRuns.of(series), grid, fill).stream().map(endIndex -> measureBreak(series, endIndex, grid, fill))
                 .toList();
         return accumulateShifts(breaks, grid, fill);
     }
 
-    static Readings applyAll(List<BreakShift> shifts, Readings readings, TimeGrid grid) {
-        if (shifts.isEmpty()) {
-            return readings;
-        }
-        double[] values = Arrays.copyOf(readings.values(), readings.count());
-        int row = 0;
-        for (BreakShift shift : shifts) {
-            for (; row < values.length && readings.keys()[row] <= shift.lastKey; row++) {
-                long index = grid.getIndex(readings.keys()[row]);
-                values[row] += shift.levels.get(Math.floorMod(index, shift.levels.size())) + shift.getRise(index, grid);
-            }
-        }
-        return new Readings(readings.keys(), values, values.length);
-    }
+    /** Adds {@code shifts} to the {@code values} at {@code keys}. */
+ static void applyAll(List<BreakShift> shifts, KeyRuns keys, double[] values, TimeGrid grid) {
+   KeyRuns.Cursor cursor = keys.createCursor();
+   int row = 0;
+   for (BreakShift shift : shifts) {
+     for (; row < keys.getRowCount() && cursor.getKey(row) <= shift.lastKey; row++) {
+       long index = grid.getIndex(cursor.getKey(row));
+       values[row] += shift.levels.get(Math.floorMod(index, shift.levels.size())) + shift.getRise(index, grid);
+     }
+   }
+ }
 
     private double getRise(long index, TimeGrid grid) {
         return slope == 0 ? 0 : slope * (double) (index - grid.getIndex(lastKey));

@@ -1,17 +1,16 @@
 package io.arimadb.model.readings;
 
+import java.util.Arrays;
+import com.google.common.primitives.Longs;
+import java.util.BitSet;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
  * rows. It alternates between fitting and drawing (stochastic EM), so it needs no run of complete rows. The result is a
- * function of the keys and values alone. See journal/gap-fill.md.
+ * function of the keys and values alone. An instance reuses its memory and is not thread-safe. See journal/gap-fill.md.
  */
 final class ConditionalDraw {
     private static final int MIN_READING_COUNT = 16;
@@ -32,90 +31,76 @@ final class ConditionalDraw {
 
     private static final int MAX_SPANNED_GAP_LENGTH = 288;
 
-    private final double[] values;
+    private final int period;
 
-    /** The rows without a reading, ascending. */
-    private final int[] missingRows;
+    /** The first {@link #rowCount} elements are the current rows, scaled and centered. */
+    private double[] values = {};
 
-    /** For each of {@link #missingRows}, a hash of its time. */
-    private final long[] seeds;
+    private double[] differences = {};
+    private int rowCount;
+    private int[] missingRows = {};
+    private long[] seeds = {};
 
-    private ConditionalDraw(double[] values, int[] missingRows, long[] seeds) {
-        this.seeds = seeds;
-        this.values = values;
-        this.missingRows = missingRows;
+    ConditionalDraw(int period) {
+        this.period = period;
     }
 
     /**
-     * Returns the values of {@code rows} from {@code start} up to {@code end}, with a draw in each filled row. The straight
-     * lines remain if the readings are too few for a model, or if a draw overflows.
+     * Returns a value for each missing row. The straight lines remain if the readings are too few for a model, or if a draw
+     * overflows. Each side of a level shift gets its own model, and a gap at the shift continues the side that varies less.
      *
-     * @param rows with a straight line across each gap; the first and the last row of the range are readings
      * @param marginRowCount the number of first rows that the caller discards
      * @param lags the lags of the model, ascending from 0, of which a short range uses the first
      */
-    static double[] drawValues(Readings rows, int start, int end, int marginRowCount, int[] lags, int period) {
-        double[] lines = Arrays.copyOfRange(rows.values(), start, end);
-        long[] keys = rows.keys();
-        int[] missingRows = new int[lines.length];
-        int missingCount = 0;
-        double maxMagnitude = 0;
-        for (int row = 0; row < lines.length; row++) {
-            if (Math.abs(lines[row]) > maxMagnitude) {
-                maxMagnitude = Math.abs(lines[row]);
-            }
-            if (row + 1 < lines.length && keys[start + row] == keys[start + row + 1]) {
-                missingRows[missingCount++] = row;
-            }
+    double[] drawValues(GappedRows rows, int marginRowCount, int[] lags) {
+        double[] drawn = new double[rows.missingRows().length];
+        Arrays.setAll(drawn, i -> rows.getValue(rows.missingRows()[i]));
+        if (drawn.length == 0 || rows.getReadingCount() < MIN_READING_COUNT) {
+            return drawn;
         }
-        if (lines.length - missingCount < MIN_READING_COUNT) {
-            return lines;
+        int[] gapLengths = rows.listGapLengths();
+        LevelShift shift = LevelShift.find(rows, Ints.max(gapLengths)).orElse(null);
+        if (shift != null) {
+            int boundary = shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1;
+            return Doubles.concat(
+                    drawValues(rows.slice(0, boundary), marginRowCount, lags),
+                    drawValues(rows.slice(boundary, rows.rowCount()), marginRowCount - boundary, lags));
         }
-        double scale = Math.scalb(1.0, -Math.getExponent(maxMagnitude));
-        double[] scaled = new double[lines.length];
-        for (int row = 0; row < scaled.length; row++) {
-            scaled[row] = lines[row] * scale - lines[0] * scale;
+        loadRows(rows);
+        double scale = Math.scalb(1.0, -Math.getExponent(findMaxMagnitude(values, rowCount)));
+        multiplyValues(values, rowCount, scale);
+        double center = subtractMean(values, rowCount);
+        if (period > 1) {
+            addSeasonalShape();
         }
-        long[] seeds = new long[missingCount];
-        for (int i = missingCount - 1; i >= 0; i--) {
-            boolean endsGap = i == missingCount - 1 || missingRows[i + 1] != missingRows[i] + 1;
-            seeds[i] = RandomSequence.mixBits(endsGap ? keys[start + missingRows[i]] : seeds[i + 1]);
+        iterate(marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
+        for (int i = 0; i < drawn.length; i++) {
+            double value = (values[missingRows[i]] + center) / scale;
+            drawn[i] = Double.isFinite(value) ? value : drawn[i];
         }
-        ConditionalDraw draw = new ConditionalDraw(scaled, Arrays.copyOf(missingRows, missingCount), seeds);
-        draw.drawSegments(marginRowCount, lags, period);
-        for (int row : draw.missingRows) {
-            double value = scaled[row] / scale + lines[0];
-            lines[row] = Double.isFinite(value) ? value : lines[row];
-        }
-        return lines;
+        return drawn;
     }
 
-    /** Each side of a level shift gets its own model. A gap at the shift continues the side that predicts it better. */
-    private void drawSegments(int marginRowCount, int[] lags, int period) {
-        int readingCount = values.length - missingRows.length;
-        if (missingRows.length == 0 || readingCount < MIN_READING_COUNT) {
-            return;
+    /** A line at either end leads to the other side of a level shift, so the nearest reading replaces it. */
+    private void loadRows(GappedRows rows) {
+        rowCount = rows.rowCount();
+        missingRows = rows.missingRows().clone();
+        seeds = rows.seeds().clone();
+        if (values.length < rowCount) {
+            values = new double[rowCount];
+            differences = new double[rowCount];
         }
-        int[] gapLengths = listGapLengths();
-        LevelShift shift =
-                LevelShift.find(values, missingRows, Ints.max(gapLengths)).orElse(null);
-        if (shift != null) {
-            double level = values[shift.isQuieterBefore() ? shift.lastRow() : shift.nextRow()];
-            Arrays.fill(values, shift.lastRow() + 1, shift.nextRow(), level);
-            int boundary = shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1;
-            drawRange(0, boundary, marginRowCount, lags, period);
-            drawRange(boundary, values.length, marginRowCount - boundary, lags, period);
-            return;
+        System.arraycopy(rows.lines(), rows.offset(), values, 0, rowCount);
+        int first = 0;
+        while (first < missingRows.length && missingRows[first] == first) {
+            first++;
         }
-        if (period > 1) {
-            addSeasonalShape(period);
+        int last = rowCount - 1;
+        for (int i = missingRows.length - 1; i >= 0 && missingRows[i] == last; i--) {
+            last--;
         }
-        iterate(
-                marginRowCount,
-                Arrays.stream(period > 1 ? lags : addGapLags(lags, gapLengths))
-                        .limit(1 + readingCount / READINGS_PER_LAG)
-                        .filter(lag -> lag <= readingCount / 3)
-                        .toArray());
+        Arrays.fill(values, 0, first, values[first]);
+        Arrays.fill(values, last + 1, rowCount, values[last]);
     }
 
     /**
@@ -123,51 +108,37 @@ final class ConditionalDraw {
      * draw between them would vary too little.
      */
     private static int[] addGapLags(int[] lags, int[] gapLengths) {
-        IntStream gapLags = Arrays.stream(gapLengths)
-                .filter(length -> length >= MIN_SPANNED_GAP_LENGTH && length <= MAX_SPANNED_GAP_LENGTH)
-                .min()
-                .stream()
-                .flatMap(length -> IntStream.rangeClosed(length - 1, length + 3));
-        return IntStream.concat(Arrays.stream(lags), gapLags)
-                .distinct()
-                .sorted()
-                .toArray();
-    }
-
-    private int[] listGapLengths() {
-        IntStream.Builder lengths = IntStream.builder();
-        for (int start = 0, end = 1; end <= missingRows.length; end++) {
-            if (end == missingRows.length || missingRows[end] != missingRows[end - 1] + 1) {
-                lengths.add(end - start);
-                start = end;
-            }
+        int minLength = Integer.MAX_VALUE;
+        for (int length : gapLengths) {
+            minLength = length >= MIN_SPANNED_GAP_LENGTH ? Math.min(minLength, length) : minLength;
         }
-        return lengths.build().toArray();
+        if (minLength > MAX_SPANNED_GAP_LENGTH) {
+            return lags;
+        }
+        int firstLag = Math.max(minLength - 1, lags[lags.length - 1] + 1);
+        int[] extended = Arrays.copyOf(lags, lags.length + Math.max(0, minLength + 4 - firstLag));
+        for (int i = lags.length; i < extended.length; i++) {
+            extended[i] = firstLag + i - lags.length;
+        }
+        return extended;
     }
 
-    private void drawRange(int start, int end, int marginRowCount, int[] lags, int period) {
-        int first = countMissingBefore(start);
-        int last = countMissingBefore(end);
-        ConditionalDraw range = new ConditionalDraw(
-                Arrays.copyOfRange(values, start, end),
-                Arrays.stream(missingRows, first, last).map(row -> row - start).toArray(),
-                Arrays.copyOfRange(seeds, first, last));
-        range.drawSegments(marginRowCount, lags, period);
-        System.arraycopy(range.values, 0, values, start, end - start);
-    }
-
-    private int countMissingBefore(int row) {
-        int index = Arrays.binarySearch(missingRows, row);
-        return index < 0 ? ~index : index;
+    private int[] limitLags(int[] lags) {
+        int readingCount = rowCount - missingRows.length;
+        int count = Math.min(lags.length, 1 + readingCount / READINGS_PER_LAG);
+        while (lags[count - 1] > readingCount / 3) {
+            count--;
+        }
+        return Arrays.copyOf(lags, count);
     }
 
     /**
      * Bends each line as the readings of a nearby season bend. If gaps recur regularly, so do the errors of straight lines,
      * and the autoregression would reproduce them.
      */
-    private void addSeasonalShape(int period) {
+    private void addSeasonalShape() {
         BitSet isReading = new BitSet();
-        isReading.set(0, values.length);
+        isReading.set(0, rowCount);
         Arrays.stream(missingRows).forEach(isReading::clear);
         for (int row : missingRows) {
             int before = isReading.previousSetBit(row);
@@ -192,7 +163,7 @@ final class ConditionalDraw {
 
     private void iterate(int marginRowCount, int[] lags) {
         // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
-        double contraction = Math.min(3.0 * missingRows.length / values.length, 0.7);
+        double contraction = Math.min(3.0 * missingRows.length / rowCount, 0.7);
         int differenceCount = chooseDifferenceCount();
         int headRowCount = lags[lags.length - 1] + differenceCount;
         int iteration = 0;
@@ -201,9 +172,9 @@ final class ConditionalDraw {
             // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates
             // them.
             if (missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount) {
-                Doubles.reverse(values);
-                createReversed().fitAndDraw(lags, differenceCount, iteration++);
-                Doubles.reverse(values);
+                reverseRows();
+                fitAndDraw(lags, differenceCount, iteration++);
+                reverseRows();
             }
             double nextDeviation = fitAndDraw(lags, differenceCount, iteration++);
             // Under a strong season, the line's error is many times the deviation, which then keeps falling.
@@ -212,125 +183,90 @@ final class ConditionalDraw {
         }
     }
 
-    /** Shares {@link #values}, which the caller reverses. */
-    private ConditionalDraw createReversed() {
-        int[] rows =
-                Arrays.stream(missingRows).map(row -> values.length - 1 - row).toArray();
-        long[] reversedSeeds = seeds.clone();
-        Ints.reverse(rows);
-        Longs.reverse(reversedSeeds);
-        return new ConditionalDraw(values, rows, reversedSeeds);
+    private void reverseRows() {
+        Doubles.reverse(values, 0, rowCount);
+        Ints.reverse(missingRows);
+        Longs.reverse(seeds);
+        Arrays.setAll(missingRows, i -> rowCount - 1 - missingRows[i]);
     }
 
     /** Returns the deviation of the model's residuals. */
     private double fitAndDraw(int[] lags, int differenceCount, int iteration) {
-        double[] differences = computeDifferences(differenceCount);
-        double center = subtractMean(differences);
-        Autoregression model = Autoregression.fit(differences, lags).integrate(differenceCount, center);
-        drawOnce(model, iteration);
+        Autoregression model;
+        if (differenceCount == 0) {
+            model = Autoregression.fit(values, rowCount, lags);
+        } else {
+            double center = computeDifferences(differenceCount);
+            model = Autoregression.fit(differences, rowCount - differenceCount, lags).integrate(differenceCount, center);
+        }
+        model.redrawValues(values, rowCount, missingRows, i -> RandomSequence.getFillNoise(seeds[i], iteration));
         return model.deviation();
     }
 
     private int chooseDifferenceCount() {
         int count = 0;
-        for (double energy = computeEnergy(0); count < MAX_DIFFERENCE_COUNT; count++) {
-            double nextEnergy = computeEnergy(count + 1);
-            if (energy <= MIN_VARIANCE_REDUCTION * nextEnergy) {
+        for (; count < MAX_DIFFERENCE_COUNT; count++) {
+            if (count > 0) {
+                computeDifferences(count);
+            }
+            if (!isSmooth(count == 0 ? values : differences, rowCount - count)) {
                 break;
             }
-            energy = nextEnergy;
         }
         return count;
     }
 
-    private double computeEnergy(int differenceCount) {
-        double[] differences = computeDifferences(differenceCount);
-        subtractMean(differences);
-        return Autoregression.sumProducts(differences, 0, 0, differences.length);
+    /** Returns whether differencing the first {@code count} of {@code centered} reduces their variance enough. */
+    private static boolean isSmooth(double[] centered, int count) {
+        double[] products = new double[WindowSums.DISTANCES_PER_SCAN];
+        WindowSums.sumDistances(centered, count, 0, products);
+        double first = centered[0];
+        double last = centered[count - 1];
+        double differenceEnergy = 2 * (products[0] - products[1])
+                - first * first
+                - last * last
+                - (last - first) * (last - first) / (count - 1);
+        return products[0] > MIN_VARIANCE_REDUCTION * differenceEnergy;
     }
 
-    private double[] computeDifferences(int differenceCount) {
-        double[] differences = differenceCount == 0 ? values.clone() : values;
-        for (int pass = 0; pass < differenceCount; pass++) {
-            double[] next = new double[differences.length - 1];
-            for (int i = 0; i < next.length; i++) {
-                next[i] = differences[i + 1] - differences[i];
+    /** Writes the centered {@link #differences}, and returns their mean. */
+    private double computeDifferences(int differenceCount) {
+        // The JIT vectorizes a loop over two arrays only if it accesses both at the same index, hence the copy.
+        System.arraycopy(values, 1, differences, 0, rowCount - 1);
+        subtractValues(differences, values, rowCount - 1);
+        for (int pass = 2; pass <= differenceCount; pass++) {
+            for (int i = 0; i < rowCount - pass; i++) {
+                differences[i] = differences[i + 1] - differences[i];
             }
-            differences = next;
         }
-        return differences;
+        return subtractMean(differences, rowCount - differenceCount);
     }
 
-    private static double subtractMean(double[] values) {
-        double mean = Autoregression.sumRange(values, 0, values.length) / values.length;
-        for (int i = 0; i < values.length; i++) {
+    private static void subtractValues(double[] minuends, double[] subtrahends, int count) {
+        for (int i = 0; i < count; i++) {
+            minuends[i] -= subtrahends[i];
+        }
+    }
+
+    private static double findMaxMagnitude(double[] values, int count) {
+        long maxBits = 0;
+        for (int i = 0; i < count; i++) {
+            maxBits = Math.max(maxBits, Double.doubleToRawLongBits(values[i]) & Long.MAX_VALUE);
+        }
+        return Double.longBitsToDouble(maxBits);
+    }
+
+    private static void multiplyValues(double[] values, int count, double factor) {
+        for (int i = 0; i < count; i++) {
+            values[i] *= factor;
+        }
+    }
+
+    private static double subtractMean(double[] values, int count) {
+        double mean = WindowSums.sumRange(values, 0, count) / count;
+        for (int i = 0; i < count; i++) {
             values[i] -= mean;
         }
         return mean;
-    }
-
-    /**
-     * The residuals are linear in the missing values, whose precision matrix is thus banded. The rows before the model's
-     * last lag keep their values.
-     */
-    private void drawOnce(Autoregression model, int iteration) {
-        int[] lags = model.lags();
-        double[] weights = model.weights();
-        int maxLag = model.getMaxLag();
-        int[] firstColumns = findFirstColumns(maxLag);
-        ProfileCholesky precision = new ProfileCholesky(firstColumns);
-        double[] polynomial = model.getPolynomial(0);
-        double[] weightProducts = new double[maxLag + 1];
-        for (int i = 0; i < lags.length; i++) {
-            for (int j = 0; j <= i; j++) {
-                weightProducts[lags[i] - lags[j]] += weights[i] * weights[j];
-            }
-        }
-        double[] steps = new double[missingRows.length];
-        double[] residuals = new double[values.length + maxLag];
-        int computedEnd = 0;
-        for (int i = 0; i < steps.length; i++) {
-            int row = missingRows[i];
-            if (row < maxLag) {
-                continue;
-            }
-            int end = Math.min(values.length, row + maxLag + 1);
-            computedEnd = model.computeResiduals(values, Math.max(row, computedEnd), end, residuals);
-            double gradient = 0;
-            for (int k = 0; k < lags.length; k++) {
-                gradient += weights[k] * residuals[row + lags[k]];
-            }
-            steps[i] = -gradient;
-            for (int j = i; j >= firstColumns[i] && missingRows[j] >= maxLag; j--) {
-                int distance = row - missingRows[j];
-                int sharedCount = end - row;
-                precision.addEntry(
-                        i,
-                        j,
-                        sharedCount > maxLag - distance
-                                ? weightProducts[distance]
-                                : Autoregression.sumProducts(polynomial, distance, 0, sharedCount));
-            }
-        }
-        precision.factorize();
-        precision.solveLower(steps);
-        for (int i = 0; i < steps.length; i++) {
-            steps[i] += model.deviation() * RandomSequence.getFillNoise(seeds[i], iteration);
-        }
-        precision.solveUpper(steps);
-        for (int i = 0; i < steps.length; i++) {
-            values[missingRows[i]] += steps[i];
-        }
-    }
-
-    private int[] findFirstColumns(int maxLag) {
-        int[] firstColumns = new int[missingRows.length];
-        for (int i = 0, column = 0; i < firstColumns.length; i++) {
-            while (missingRows[i] - missingRows[column] > maxLag) {
-                column++;
-            }
-            firstColumns[i] = column;
-        }
-        return firstColumns;
     }
 }

@@ -15,18 +15,15 @@ public record Defect(Kind kind, long firstKey, long lastKey, long count) {
     }
 
     /** Returns the first {@code maxCount} gaps between the ascending {@code keys}, which have distinct grid times. */
-    public static List<Defect> listGaps(TimeGrid grid, long[] keys, int keyCount, int maxCount) {
-        List<Defect> gaps = new ArrayList<>();
-        for (int i = grid.skipRegularKeys(keys, 1, keyCount);
-                i < keyCount && gaps.size() < maxCount;
-                i = grid.skipRegularKeys(keys, i + 1, keyCount)) {
-            long count = grid.countMissing(keys[i - 1], keys[i]);
-            if (count > 0) {
-                long firstKey = grid.getKey(grid.getIndex(keys[i - 1]) + 1);
-                gaps.add(new Defect(Kind.GAP, firstKey, grid.getKey(grid.getIndex(keys[i]) - 1), count));
-            }
-        }
-        return gaps;
+    public static List<Defect> listGaps(TimeGrid grid, KeyRuns keys, int maxCount) {
+  List<Defect> gaps = new ArrayList<>();
+  GapLayout.visitGaps(keys, grid, null, (endIndex, count) -> {
+    if (gaps.size() < maxCount) {
+      long firstKey = grid.getKey(grid.getIndex(keys.getKey(endIndex - 1)) + 1);
+      gaps.add(new Defect(Kind.GAP, firstKey, grid.getKey(grid.getIndex(keys.getKey(endIndex)) - 1), count));
+    }
+  });
+  return gaps;
     }
 
     /** Returns the first {@code maxCount} repeated times among the sorted {@code keys} in an inclusive range. */

@@ -1,5 +1,7 @@
 package io.arimadb.model.readings;
 
+import java.util.Arrays;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,46 +95,11 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
         return Math.min(missingCount, limit);
     }
 
-    /**
-     * Returns {@code readings}, which have distinct grid times, with a straight line or NaNs across each gap.
-     *
-     * @param previous the reading before these; the gap that follows it is filled too
-     */
-    public Readings fillGaps(Readings readings, TimeGrid grid, @Nullable Reading previous) {
-        List<Run> runs = new ArrayList<>();
-        long rowCount = readings.count();
-        for (int start = 0; start < readings.count(); start = runs.getLast().end) {
-            Reading before =
-                    start == 0 ? previous : new Reading(readings.keys()[start - 1], readings.values()[start - 1]);
-            long missingCount = before == null ? 0 : grid.countMissing(before.key(), readings.keys()[start]);
-            int end = grid.skipRegularKeys(readings.keys(), start + 1, readings.count());
-            while (end < readings.count() && grid.countMissing(readings.keys()[end - 1], readings.keys()[end]) == 0) {
-                end = grid.skipRegularKeys(readings.keys(), end + 1, readings.count());
-            }
-            runs.add(new Run(
-                    start,
-                    end,
-                    Math.toIntExact(getLength(missingCount)),
-                    before == null ? Double.NaN : before.value()));
-            rowCount += runs.getLast().filledCount;
-        }
-        long[] keys = new long[Math.toIntExact(rowCount)];
-        double[] values = new double[keys.length];
-        int row = 0;
-        for (Run run : runs) {
-            double rise = readings.values()[run.start] - run.previousValue;
-            for (int step = 1; step <= run.filledCount; step++) {
-                keys[row] = readings.keys()[run.start];
-                values[row++] =
-                        kind == Kind.MARK ? Double.NaN : run.previousValue + rise * step / (run.filledCount + 1);
-            }
-            System.arraycopy(readings.keys(), run.start, keys, row, run.end - run.start);
-            System.arraycopy(readings.values(), run.start, values, row, run.end - run.start);
-            row += run.end - run.start;
-        }
-        return new Readings(keys, values, keys.length);
+    /** Returns {@code readings}, which have distinct grid times, with a straight line or NaNs across each gap. */
+    public Readings fillGaps(Readings readings, TimeGrid grid) {
+        GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, this, null);
+        double[] values = Arrays.copyOf(readings.values(), layout.getRowCount());
+        layout.insertRows(values);
+        return layout.createRowKeys().toReadings(values);
     }
-
-    /** The consecutive readings from {@code start} up to {@code end}, and the gap before them. */
-    private record Run(int start, int end, int filledCount, double previousValue) {}
 }

@@ -1,5 +1,7 @@
 package io.arimadb.model.readings;
 
+import io.arimadb.model.generator.RandomSequence;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.IntMath;
@@ -55,20 +57,24 @@ public final class GapSampler {
     /** The readings from {@code start} up to {@code end}, and those of their section. */
     private record Window(int start, int end, int sectionStart, int sectionEnd) {}
 
-    /** Readings, and the same with a straight line across each gap, where {@code readingRows} gives each reading's row. */
-    private record Lines(Readings rows, int[] readingRows) {
-        int getFirstRow(Window window) {
-            return window.start == 0 ? 0 : readingRows[window.start - 1] + 1;
-        }
+    /**
+ * Readings with a straight line across each gap.
+ *
+ * @param previousValue that of the reading before row 0, or NaN
+ * @param filledKeys the key of each missing row of {@code rows}
+ */
+ private record Lines(GapLayout layout, GappedRows rows, double previousValue, long[] filledKeys) {
+   /** Returns the index of the window's first missing row. */
+   int getFirstIndex(Window window) { return layout.countFilledBefore(window.start - 1); }
 
-        int getEndRow(Window window) {
-            return readingRows[window.end - 1] + 1;
-        }
+   int countMissing(Window window) { return layout.countFilledBefore(window.end - 1) - getFirstIndex(window); }
 
-        boolean hasGaps(Window window) {
-            return getEndRow(window) - getFirstRow(window) > window.end - window.start;
-        }
-    }
+   /** Returns the rows from {@code start}, which is -1 for the previous reading, up to {@code end}. */
+   GappedRows slice(int start, int end) {
+     GappedRows slice = rows.slice(start, end);
+     return start >= 0 ? slice : new GappedRows(Doubles.concat(new double[] {previousValue}, Arrays.copyOf(rows.lines(), end)), 0, slice.rowCount(), slice.missingRows(), slice.seeds());
+   }
+ }
 
     public GapSampler(TimeGrid grid, GapFill fill) {
         this.grid = grid;
@@ -94,62 +100,41 @@ public final class GapSampler {
 
     /** Returns a whole series with its gaps filled. */
     Readings fillSeries(Readings readings) {
-        Lines lines = createLines(BreakShift.applyAll(BreakShift.findAll(readings, grid, fill), readings, grid), null);
-        double[] values = lines.rows.values().clone();
-        for (Window window : listWindows(readings)) {
-            if (lines.hasGaps(window)) {
-                double[] drawn = drawWindow(lines, window);
-                System.arraycopy(drawn, 0, values, lines.getFirstRow(window), drawn.length);
-            }
-        }
-        return new Readings(lines.rows.keys(), values, values.length);
-    }
+  GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
+  double[] values = Arrays.copyOf(readings.values(), layout.getRowCount());
+  fillChunk(layout, values, BreakShift.findAll(readings, grid, fill), new double[0], true);
+  return layout.createRowKeys().toReadings(values); }
 
     /**
-     * Returns a chunk with its gaps filled, equal to its rows in the whole series.
+     * Fills the gaps of a chunk, which then equals its rows in the whole series.
      *
-     * @param previous the reading before the chunk
+     * @param values the readings, with room for all rows of {@code layout}
      * @param edgeValues the values of the filled rows of the chunk's edge windows, in order
-     * @param shifts those that apply to the readings and to {@code previous}
+     * @param shifts those that apply to the readings and to the one before them
      * @param endsSection whether no reading of the last one's section follows the chunk
      */
-    public Readings fillChunk(
-            Readings readings,
-            @Nullable Reading previous,
-            List<BreakShift> shifts,
-            double[] edgeValues,
-            boolean endsSection) {
-        boolean startsSection = previous == null || !areInOneSection(previous.key(), readings.keys()[0]);
-        if (startsSection && previous != null && grid.countMissing(previous.key(), readings.keys()[0]) > 0) {
-            Readings extended = new Readings(
-                    Longs.concat(new long[] {previous.key()}, readings.keys()),
-                    Doubles.concat(new double[] {previous.value()}, readings.values()),
-                    readings.count() + 1);
-            Readings rows = fillChunk(extended, null, shifts, edgeValues, endsSection);
-            return new Readings(
-                    Arrays.copyOfRange(rows.keys(), 1, rows.count()),
-                    Arrays.copyOfRange(rows.values(), 1, rows.count()),
-                    rows.count() - 1);
-        }
-        Lines lines = createLines(BreakShift.applyAll(shifts, readings, grid), previous);
-        long[] keys = lines.rows.keys();
-        double[] values = lines.rows.values().clone();
-        int usedCount = 0;
-        for (Window window : listWindows(readings)) {
-            if ((!startsSection && isEdge(window, 0)) || (!endsSection && isEdge(window, readings.count()))) {
-                for (int row = lines.getFirstRow(window); row < lines.getEndRow(window) - 1; row++) {
-                    if (keys[row] == keys[row + 1]) {
-                        values[row] = edgeValues[usedCount++];
-                    }
-                }
-            } else if (lines.hasGaps(window)) {
-                double[] drawn = drawWindow(lines, window);
-                System.arraycopy(drawn, 0, values, lines.getFirstRow(window), drawn.length);
-            }
-        }
-        checkArgument(usedCount == edgeValues.length, "got %s edgeValues for %s rows", edgeValues.length, usedCount);
-        return new Readings(keys, values, values.length);
-    }
+    public void fillChunk(GapLayout layout, double[] values, List<BreakShift> shifts, double[] edgeValues, boolean endsSection) {
+  KeyRuns keys = layout.getKeys();
+  Reading previous = layout.getPrevious();
+  boolean startsSection = previous == null || !areInOneSection(previous.key(), keys.getKey(0));
+  Lines lines = createLines(layout, values, shifts);
+  ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
+  double[] drawn = new double[layout.getFilledCount()];
+  int usedCount = 0;
+  for (Window window : listWindows(keys)) {
+     int count = lines.countMissing(window);
+     if ((!startsSection && isEdge(window, 0)) || (!endsSection && isEdge(window, keys.getRowCount()))) {
+        System.arraycopy(edgeValues, usedCount, drawn, lines.getFirstIndex(window), count);
+        usedCount += count;
+     } else if (count > 0) {
+        System.arraycopy(drawWindow(draw, lines, window), 0, drawn, lines.getFirstIndex(window), count);
+     }
+  }
+  checkArgument(usedCount == edgeValues.length, "got %s edgeValues for %s rows", edgeValues.length, usedCount);
+  for (int i = 0; i < drawn.length; i++) {
+     values[lines.rows.missingRows()[i]] = drawn[i];
+  }
+}
 
     /**
      * Returns only the filled rows of the edge windows at some chunk boundaries.
@@ -158,21 +143,21 @@ public final class GapSampler {
      * @param boundaries the indexes in {@code readings} at which a chunk starts within a section
      */
     public Readings drawEdgeWindows(Readings readings, List<Integer> boundaries, List<BreakShift> shifts) {
-        Lines lines = createLines(BreakShift.applyAll(shifts, readings, grid), null);
-        LongStream.Builder keys = LongStream.builder();
-        DoubleStream.Builder values = DoubleStream.builder();
-        for (Window window : listWindows(readings)) {
-            if (lines.hasGaps(window) && boundaries.stream().anyMatch(boundary -> isEdge(window, boundary))) {
-                double[] drawn = drawWindow(lines, window);
-                for (int i = 0, row = lines.getFirstRow(window); i < drawn.length - 1; i++, row++) {
-                    if (lines.rows.keys()[row] == lines.rows.keys()[row + 1]) {
-                        keys.add(lines.rows.keys()[row]);
-                        values.add(drawn[i]);
-                    }
-                }
-            }
-        }
-        long[] keyArray = keys.build().toArray();
+  GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
+  Lines lines = createLines(layout, Arrays.copyOf(readings.values(), layout.getRowCount()), shifts);
+  ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
+  LongStream.Builder keys = LongStream.builder();
+  DoubleStream.Builder values = DoubleStream.builder();
+  for (Window window : listWindows(layout.getKeys())) {
+      if (lines.countMissing(window) > 0 && boundaries.stream().anyMatch(boundary -> isEdge(window, boundary))) {
+          double[] drawn = drawWindow(draw, lines, window);
+          for (int i = 0; i < drawn.length; i++) {
+              keys.add(lines.filledKeys[lines.getFirstIndex(window) + i]);
+              values.add(drawn[i]);
+          }
+      }
+  }
+  long[] keyArray = keys.build().toArray();
         return new Readings(keyArray, values.build().toArray(), keyArray.length);
     }
 
@@ -183,24 +168,33 @@ public final class GapSampler {
                 && boundary < window.end + marginReadingCount;
     }
 
-    private Lines createLines(Readings readings, @Nullable Reading previous) {
-        Readings rows = fill.fillGaps(readings, grid, previous);
-        int[] readingRows = new int[readings.count()];
-        for (int row = 0, reading = 0; row < rows.count(); row++) {
-            if (row == rows.count() - 1 || rows.keys()[row] != rows.keys()[row + 1]) {
-                readingRows[reading++] = row;
-            }
-        }
-        return new Lines(rows, readingRows);
-    }
+    /** Shifts {@code values}, and inserts the lines into them. */
+private Lines createLines(GapLayout layout, double[] values, List<BreakShift> shifts) {
+  Reading previous = layout.getPrevious();
+  double[] previousValue = {Double.NaN};
+  if (previous != null) {
+    previousValue[0] = previous.value();
+    BreakShift.applyAll(shifts, KeyRuns.createProgression(previous.key(), 0, 1), previousValue, grid);
+  }
+  BreakShift.applyAll(shifts, layout.getKeys(), values, grid);
+  layout.insertRows(values, previousValue[0]);
+  int[] missingRows = new int[layout.getFilledCount()];
+  long[] keys = new long[missingRows.length];
+  layout.listFilledRows(missingRows, keys);
+  long[] seeds = new long[keys.length];
+  for (int i = seeds.length - 1; i >= 0; i--) {
+     seeds[i] = RandomSequence.mixBits(i == seeds.length - 1 || keys[i + 1] != keys[i] ? keys[i] : seeds[i + 1]);
+  }
+  return new Lines(layout, new GappedRows(values, 0, layout.getRowCount(), missingRows, seeds), previousValue[0], keys);
+}
 
-    private List<Window> listWindows(Readings readings) {
+    private List<Window> listWindows(KeyRuns keys) {
         List<Window> windows = new ArrayList<>();
-        for (int sectionStart = 0, sectionEnd; sectionStart < readings.count(); sectionStart = sectionEnd) {
-            sectionEnd = findRunEnd(readings.keys(), sectionStart, readings.count(), this::getSectionIndex);
+        for (int sectionStart = 0, sectionEnd; sectionStart < keys.getRowCount(); sectionStart = sectionEnd) {
+            sectionEnd = findRunEnd(keys, sectionStart, keys.getRowCount(), this::getSectionIndex);
             for (int start = sectionStart; start < sectionEnd; start = windows.getLast().end) {
                 int end = findRunEnd(
-                        readings.keys(),
+                        keys,
                         start,
                         start + Math.min(windowLength, sectionEnd - start),
                         this::getWindowIndex);
@@ -211,13 +205,13 @@ public final class GapSampler {
     }
 
     /** Returns the first index below {@code end} whose key is in a later interval than that at {@code start}, or {@code end}. */
-    private static int findRunEnd(long[] keys, int start, int end, LongUnaryOperator toIntervalIndex) {
-        long intervalIndex = toIntervalIndex.applyAsLong(keys[start]);
+    private static int findRunEnd(KeyRuns keys, int start, int end, LongUnaryOperator toIntervalIndex) {
+        long intervalIndex = toIntervalIndex.applyAsLong(keys.getKey(start));
         int low = start + 1;
         int high = end;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (toIntervalIndex.applyAsLong(keys[middle]) == intervalIndex) {
+            if (toIntervalIndex.applyAsLong(keys.getKey(middle)) == intervalIndex) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -234,33 +228,24 @@ public final class GapSampler {
         return Math.floorDiv(grid.getIndex(key), windowLength);
     }
 
-    /** Returns the values of a window's rows. */
-    private double[] drawWindow(Lines lines, Window window) {
-        int[] readingRows = lines.readingRows;
-        int maxMarginRowCount = MAX_ROWS_PER_MARGIN_READING * marginReadingCount;
-        int firstRow = lines.getFirstRow(window);
-        int endRow = lines.getEndRow(window);
-        // A gap at the start of a section still needs the reading before it.
-        int first = firstRow < readingRows[window.sectionStart]
-                ? window.start - 1
-                : Math.max(window.sectionStart, window.start - marginReadingCount);
-        while (firstRow - readingRows[first] > maxMarginRowCount) {
-            first++;
-        }
-        int last = Math.min(window.sectionEnd - window.end, marginReadingCount) + window.end - 1;
-        while (readingRows[last] - endRow > maxMarginRowCount) {
-            last--;
-        }
-        boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (readingRows[last] - readingRows[first]);
-        double[] values = ConditionalDraw.drawValues(
-                lines.rows,
-                readingRows[first],
-                readingRows[last] + 1,
-                firstRow - readingRows[first],
-                isDense ? denseLags : lags,
-                fill.getPeriod());
-        return Arrays.copyOfRange(values, firstRow - readingRows[first], endRow - readingRows[first]);
-    }
+    /** Returns the values of a window's missing rows. */
+private double[] drawWindow(ConditionalDraw draw, Lines lines, Window window) {
+  GapLayout layout = lines.layout;
+  int maxMarginRowCount = MAX_ROWS_PER_MARGIN_READING * marginReadingCount;
+  int firstRow = layout.getRow(window.start - 1) + 1;
+  int endRow = layout.getRow(window.end - 1) + 1;
+  // A gap at the start of a section still needs the reading before it.
+  int first = firstRow < layout.getRow(window.sectionStart) ? window.start - 1 : Math.max(window.sectionStart, window.start - marginReadingCount);
+  while (firstRow - layout.getRow(first) > maxMarginRowCount) { first++; }
+  int last = Math.min(window.sectionEnd - window.end, marginReadingCount) + window.end - 1;
+  while (layout.getRow(last) - endRow > maxMarginRowCount) { last--; }
+  GappedRows rows = lines.slice(layout.getRow(first), layout.getRow(last) + 1);
+  boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (rows.rowCount() - 1);
+  int marginRowCount = firstRow - layout.getRow(first);
+  double[] drawn = draw.drawValues(rows, marginRowCount, isDense ? denseLags : lags);
+  int firstIndex = rows.countMissingBefore(marginRowCount);
+  return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
+}
 
     /** Returns the first lags, and those that follow each sum of whole seasons, where a seasonal model has its weights. */
     private static int[] listLags(List<Integer> periods, int shortLagCount) {

@@ -1,5 +1,7 @@
 package io.arimadb.model.readings;
 
+import java.util.function.IntToDoubleFunction;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -17,34 +19,40 @@ public record GridSelection(
 
     /** Returns whether rows with these statistics are known, without reading them, to be at consecutive grid times. */
     public boolean isComplete(ReadingStatistics rows) {
-        return grid.kind() == TimeGrid.Kind.FIXED
-                && grid.zoneId().isEmpty()
+        return grid.isEquallySpaced()
                 && rows.minimumStep() == grid.step()
                 && rows.maximumStep() == grid.step()
                 && Math.floorMod(rows.firstKey(), grid.step()) == grid.phase();
     }
 
-    public Readings selectReadings(Readings rows) {
-        int count = 0;
-        while (count < rows.count() && isKept(rows, count, grid.getIndex(rows.keys()[count]))) {
-            count = skipRegularRows(rows, count);
-        }
-        if (count == rows.count()) {
-            return rows;
-        }
-        long[] keys = Arrays.copyOf(rows.keys(), rows.count());
-        double[] values = Arrays.copyOf(rows.values(), rows.count());
-        for (int i = count; i < rows.count(); i++) {
-            if (isKept(rows, i, grid.getIndex(rows.keys()[i]))) {
-                keys[count] = rows.keys()[i];
-                values[count++] = rows.values()[i];
-            }
-        }
-        return new Readings(keys, values, count);
-    }
+    public boolean keepsAllRows(KeyRuns keys) {
+  KeyRuns.Cursor rows = keys.createCursor();
+  int row = 0;
+  while (row < rows.getCount() && isKept(rows, row, grid.getIndex(rows.getKey(row)))) {
+     row = skipRegularRows(rows, row);
+  }
+  return row == rows.getCount();
+}
+
+public Readings selectReadings(Readings readings) {
+  KeyRuns allKeys = KeyRuns.of(readings);
+  if (keepsAllRows(allKeys)) { return readings; }
+  KeyRuns.Cursor rows = allKeys.createCursor();
+  long[] keys = new long[rows.getCount()];
+  double[] values = new double[rows.getCount()];
+  int count = 0;
+  for (int i = 0; i < rows.getCount(); i++) {
+      if (isKept(rows, i, grid.getIndex(readings.keys()[i]))) {
+          keys[count] = readings.keys()[i];
+          values[count++] = readings.values()[i];
+      }
+  }
+  return new Readings(keys, values, count);
+}
 
     /** Leaves out the gap before the first kept row, which {@link GridStatistics#append} adds. */
-    public GridStatistics describeRows(Readings rows, GapFill fill) {
+    public GridStatistics describeRows(KeyRuns keys, IntToDoubleFunction values, GapFill fill) {
+ KeyRuns.Cursor rows = keys.createCursor();
         Occurrences gaps = Occurrences.NONE;
         Occurrences offGridRows = Occurrences.NONE;
         long missingCount = 0;
@@ -53,10 +61,10 @@ public record GridSelection(
         int firstRow = 0;
         int lastRow = 0;
         long lastIndex = 0;
-        for (int i = 0; i < rows.count(); i++) {
-            long index = grid.getIndex(rows.keys()[i]);
-            if (grid.getDeviation(rows.keys()[i], index) != 0) {
-                offGridRows = offGridRows.add(rows.keys()[i]);
+        for (int i = 0; i < rows.getCount(); i++) {
+            long index = grid.getIndex(rows.getKey(i));
+            if (grid.getDeviation(rows.getKey(i), index) != 0) {
+                offGridRows = offGridRows.add(rows.getKey(i));
                 if (!isKept(rows, i, index)) {
                     continue;
                 }
@@ -65,7 +73,7 @@ public record GridSelection(
                 firstRow = i;
             } else if (index - 1 > lastIndex) {
                 long gapLength = LongMath.saturatedSubtract(index, lastIndex) - 1;
-                gaps = gaps.add(rows.keys()[lastRow]);
+                gaps = gaps.add(rows.getKey(lastRow));
                 missingCount = LongMath.saturatedAdd(missingCount, gapLength);
                 filledCount = LongMath.saturatedAdd(filledCount, fill.getLength(gapLength));
             }
@@ -74,10 +82,11 @@ public record GridSelection(
             readingCount += lastRow - i;
             i = lastRow;
         }
-        Reading last = new Reading(rows.keys()[lastRow], rows.values()[lastRow]);
+        
+Reading last = new Reading(rows.getKey(lastRow), values.applyAsDouble(lastRow));
         return new GridStatistics(
                 readingCount,
-                rows.keys()[firstRow],
+                rows.getKey(firstRow),
                 last,
                 gaps,
                 missingCount,
@@ -87,18 +96,18 @@ public record GridSelection(
     }
 
     /** Returns the next row after {@code row} that needs a look: those that follow a row on the grid at its interval do not. */
-    private int skipRegularRows(Readings rows, int row) {
-        long key = rows.keys()[row];
+    private int skipRegularRows(KeyRuns.Cursor rows, int row) {
+        long key = rows.getKey(row);
         return grid.getDeviation(key, grid.getIndex(key)) == 0
-                ? grid.skipRegularKeys(rows.keys(), row + 1, rows.count())
+                ? rows.skipRegularRows(row, grid)
                 : row + 1;
     }
 
-    private SpacingRuns findRuns(Readings rows) {
+    private SpacingRuns findRuns(KeyRuns.Cursor rows) {
         SpacingRuns runs = SpacingRuns.EMPTY;
-        int end = nextKey == null ? rows.count() - 1 : rows.count();
-        for (int i = previousKey == null ? 1 : 0; i < end; i++) {
-            long key = rows.keys()[i];
+        int end = nextKey == null ? rows.getCount() - 1 : rows.getCount();
+        for (int i = previousKey == null ? 1 : 0; i < end; i = rows.skipSpacing(i, grid.getNominalStep())) {
+            long key = rows.getKey(i);
             long spacing = Readings.getDistance(getKey(rows, i - 1), key);
             long nextRowKey = getKey(rows, i + 1);
             if (spacing != grid.getNominalStep()
@@ -108,12 +117,12 @@ public record GridSelection(
                         .append(SpacingRuns.createRow(key - spacing, spacing));
             }
         }
-        return runs.append(SpacingRuns.createWithoutRuns(rows.count() - runs.rowCount()));
+        return runs.append(SpacingRuns.createWithoutRuns(rows.getCount() - runs.rowCount()));
     }
 
     /** A row that closely follows one of the previous grid time is a finer reading, and not an early one. */
-    private boolean isKept(Readings rows, int row, long index) {
-        long key = rows.keys()[row];
+    private boolean isKept(KeyRuns.Cursor rows, int row, long index) {
+        long key = rows.getKey(row);
         long deviation = grid.getDeviation(key, index);
         if (deviation == 0) {
             return true;
@@ -126,17 +135,17 @@ public record GridSelection(
                 return false;
             }
         }
-        if (row == rows.count() - 1 && nextKey == null) {
+        if (row == rows.getCount() - 1 && nextKey == null) {
             return true;
         }
         long other = getKey(rows, row + 1);
         return grid.getIndex(other) != index || grid.getDeviation(other, index) >= deviation;
     }
 
-    private long getKey(Readings rows, int row) {
-        if (row < 0 || row == rows.count()) {
+    private long getKey(KeyRuns.Cursor rows, int row) {
+        if (row < 0 || row == rows.getCount()) {
             return requireNonNull(row < 0 ? previousKey : nextKey);
         }
-        return rows.keys()[row];
+        return rows.getKey(row);
     }
 }

@@ -1,8 +1,6 @@
 package io.arimadb.model.readings;
 
-import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * A lasting jump between two successive readings, such as that from one feeder to the next. No autoregression describes it: a
@@ -23,25 +21,21 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
 
     private static final double MIN_JUMP_IN_DEVIATIONS = 4;
     private static final int LASTING_BLOCK_COUNT = 3;
+private static final int SAMPLED_STEP_COUNT = 256;
 
     /** In a smoother series, a false detection inside a gap would add a residual of hundreds of standard deviations. */
     private static final double MAX_DEVIATION_IN_STEPS = 30;
 
-    /**
-     * Returns the largest level shift, if there is one.
-     *
-     * @param values with a straight line across each gap
-     * @param missingRows ascending
-     */
-    static Optional<LevelShift> find(double[] values, int[] missingRows, int maxGapLength) {
-        int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
-        double[] means = new double[values.length / BLOCK_LENGTH];
-        if (means.length < MIN_DIFFERENCE_COUNT * distance) {
-            return Optional.empty();
-        }
-        Arrays.setAll(
-                means, i -> Autoregression.sumRange(values, i * BLOCK_LENGTH, (i + 1) * BLOCK_LENGTH) / BLOCK_LENGTH);
-        int first = 0;
+    /** Returns the largest level shift, if there is one. */
+ static Optional<LevelShift> find(GappedRows rows, int maxGapLength) {
+   int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
+   double[] means = new double[rows.rowCount() / BLOCK_LENGTH];
+   if (means.length < MIN_DIFFERENCE_COUNT * distance) { return Optional.empty(); }
+   for (int block = 0; block < means.length; block++) {
+     int start = rows.offset() + block * BLOCK_LENGTH;
+     means[block] = WindowSums.sumRange(rows.lines(), start, start + BLOCK_LENGTH) / BLOCK_LENGTH;
+   }
+   int first = 0;
         double jump = 0;
         for (int block = 0; block + distance < means.length; block++) {
             if (Math.abs(means[block + distance] - means[block]) > Math.abs(jump)) {
@@ -50,12 +44,8 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
             }
         }
         double deviation = computeOtherDeviation(means, first, distance);
-        if (Math.abs(jump) <= MIN_JUMP_IN_DEVIATIONS * deviation || !isLasting(means, first, distance, jump)) {
-            return Optional.empty();
-        }
-        return locateStep(values, missingRows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump)
-                .filter(_ -> deviation <= MAX_DEVIATION_IN_STEPS * computeMeanStep(values, 0, values.length));
-    }
+        return Math.abs(jump) > MIN_JUMP_IN_DEVIATIONS * deviation && isLasting(means, first, distance, jump)
+   ? locateStep(rows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump, deviation) : Optional.empty(); }
 
     /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */
     private static double computeOtherDeviation(double[] means, int first, int distance) {
@@ -83,36 +73,38 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     }
 
     /** Returns the largest step from a reading between {@code start} and {@code end}, if it is over half of {@code jump}. */
-    private static Optional<LevelShift> locateStep(
-            double[] values, int[] missingRows, int start, int end, double jump) {
-        int[] readingRows = IntStream.range(start, end)
-                .filter(row -> Arrays.binarySearch(missingRows, row) < 0)
-                .toArray();
-        int next = 0;
-        double maxShare = 0.5;
-        for (int i = 1; i < readingRows.length; i++) {
-            double share = (values[readingRows[i]] - values[readingRows[i - 1]]) / jump;
-            if (share > maxShare) {
-                next = i;
-                maxShare = share;
+    private static Optional<LevelShift> locateStep(GappedRows rows, int start, int end, double jump, double deviation) {
+        int lastRow = -1;
+        int nextRow = -1;
+        double maxRise = Math.abs(jump) / 2;
+        for (int row = start, previousRow = -1, missing = rows.countMissingBefore(start); row < end; row++) {
+            if (missing < rows.missingRows().length && rows.missingRows()[missing] == row) {
+                missing++;
+                continue;
             }
+            double rise = previousRow < 0 ? 0 : Math.signum(jump) * (rows.getValue(row) - rows.getValue(previousRow));
+            if (rise > maxRise) {
+                lastRow = previousRow;
+                nextRow = row;
+                maxRise = rise;
+            }
+            previousRow = row;
         }
-        if (next == 0) {
+        if (lastRow < 0) {
             return Optional.empty();
         }
-        int lastRow = readingRows[next - 1];
-        int nextRow = readingRows[next];
-        return Optional.of(new LevelShift(
-                lastRow,
-                nextRow,
-                computeMeanStep(values, 0, lastRow + 1) <= computeMeanStep(values, nextRow, values.length)));
+        double stepBefore = computeMeanStep(rows, Math.max(0, lastRow - SAMPLED_STEP_COUNT), lastRow);
+        double stepAfter = computeMeanStep(rows, nextRow, Math.min(rows.rowCount() - 1, nextRow + SAMPLED_STEP_COUNT));
+        return deviation <= MAX_DEVIATION_IN_STEPS * Math.max(stepBefore, stepAfter)
+                ? Optional.of(new LevelShift(lastRow, nextRow, stepBefore <= stepAfter))
+                : Optional.empty();
     }
 
-    private static double computeMeanStep(double[] values, int start, int end) {
+    private static double computeMeanStep(GappedRows rows, int firstRow, int lastRow) {
         double sum = 0;
-        for (int row = start + 1; row < end; row++) {
-            sum += Math.abs(values[row] - values[row - 1]);
+        for (int row = firstRow; row < lastRow; row++) {
+            sum += Math.abs(rows.getValue(row + 1) - rows.getValue(row));
         }
-        return sum / (end - start - 1);
+        return sum / Math.max(1, lastRow - firstRow);
     }
 }

@@ -31,7 +31,7 @@ public record LocalTimedSeries(Readings.Series series, int chunkCount) implement
         Readings readings = new Readings(series.keys(), series.values(), series.keys().length);
         return LocalSeries.of(
                 GapFill.createMarking(period)
-                        .fillGaps(readings, series.plan().grid(), null)
+                        .fillGaps(readings, series.plan().grid())
                         .values(),
                 chunkCount);
     }

@@ -42,7 +42,7 @@ public record Readings(long[] keys, double[] values, int count) {
             GridSelection onGrid = new GridSelection(grid, null, null);
             return onGrid.isComplete(selection.statistics)
                     ? GridStatistics.createComplete(selection.statistics)
-                    : onGrid.describeRows(rows, fill);
+                    : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values[row], fill);
         });
         Readings kept = plan.statistics().getOmittedCount() == 0
                 ? rows
@@ -57,7 +57,7 @@ public record Readings(long[] keys, double[] values, int count) {
     private Readings fillGaps(SeriesPlan plan) {
         return plan.fill().kind() == GapFill.Kind.DRAW
                 ? new GapSampler(plan.grid(), plan.fill()).fillSeries(this)
-                : plan.fill().fillGaps(this, plan.grid(), null);
+                : plan.fill().fillGaps(this, plan.grid());
     }
 
     /** Keeps one reading for each time in an inclusive range. The result does not depend on the order of duplicates. */

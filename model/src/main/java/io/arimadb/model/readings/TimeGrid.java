@@ -60,18 +60,10 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return -offset > (step - 1) / 2 ? index - 1 : index;
     }
 
-    /** Returns the first index from {@code start} up to {@code end} whose key is not known to be one step after the one before. */
-    int skipRegularKeys(long[] keys, int start, int end) {
-        int index = start;
-        if (kind == Kind.FIXED && zoneId.isEmpty()) {
-            while (index < end && keys[index] - keys[index - 1] == step) {
-                index++;
-            }
-        }
-        return index;
-    }
+    /** Returns whether successive grid times are always {@code step} keys apart. */
+ boolean isEquallySpaced() { return kind == Kind.FIXED && zoneId.isEmpty(); }
 
-    /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
+ /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
     public long getKeyAfter(long key, long stepCount) {
         try {
             long linearKey = Math.addExact(key, Math.multiplyExact(getNominalStep(), stepCount));

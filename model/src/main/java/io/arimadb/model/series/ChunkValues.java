@@ -1,5 +1,8 @@
 package io.arimadb.model.series;
 
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
+
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.common.BudgetedCache;
@@ -20,7 +23,10 @@ public final class ChunkValues {
     /** Independent of the hardware's vector width, because it determines the summation order. */
     public static final int LANE_COUNT = 8;
 
-    private static final int TILE_LENGTH = 256;
+    /** The widest vector that divides the lanes. */
+ public static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() <= LANE_COUNT ? DoubleVector.SPECIES_PREFERRED : DoubleVector.SPECIES_512;
+
+ private static final int TILE_LENGTH = 256;
 
     private final MemorySegment segment;
     private final int rowCount;
@@ -84,7 +90,11 @@ public final class ChunkValues {
     /** Returns {@code count} values in row order, starting at row {@code firstIndex} of this chunk. */
     public double[] readValues(int firstIndex, int count) {
         Objects.checkFromIndexSize(firstIndex, count, rowCount);
-        double[] values = new double[count];
+ return readValues(firstIndex, count, new double[count]); }
+
+ /** As {@link #readValues(int, int)}, into the start of {@code values}, which it returns. */
+ public double[] readValues(int firstIndex, int count, double[] values) {
+ Objects.checkFromIndexSize(firstIndex, count, rowCount);
         int laneLength = getLaneLength();
         int interleavedCount = Math.clamp((long) laneLength * LANE_COUNT - firstIndex, 0, count);
         if (interleavedCount > 0) {

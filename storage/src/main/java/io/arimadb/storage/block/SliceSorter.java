@@ -61,7 +61,7 @@ public final class SliceSorter {
         IntToLongFunction keys;
         double[] values;
         if (sorter.fillSlots()) {
-            GridSorter.FullGrid grid = sorter.getFullGrid();
+            GridSorter.Slots grid = sorter.getSlots();
             keys = index -> grid.firstKey() + index * grid.keyStep();
             values = grid.values();
         } else {

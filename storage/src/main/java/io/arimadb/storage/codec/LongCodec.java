@@ -31,14 +31,7 @@ public final class LongCodec {
         }
     }
 
-    /** Encodes the {@code count} values {@code firstValue + index * step}. */
-    public static void encodeProgression(long firstValue, long step, int count, ByteWriter output) {
-        for (int start = 0; start < count; start += FRAME_SIZE) {
-            output.writeByte(DELTA_FLAG);
-            output.writeSignedVarint(firstValue + start * step);
-            output.writeSignedVarint(step);
-        }
-    }
+    
 
     /** Decodes the output of one {@link #encode} call with the same {@code count}. */
     public void decode(ByteReader input, long[] values, int offset, int count) {

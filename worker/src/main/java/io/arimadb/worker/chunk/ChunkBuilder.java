@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.model.readings.KeyRuns;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
@@ -128,9 +130,11 @@ final class ChunkBuilder {
             return pairs.size();
         });
         sorter.addPairs(laterPairs);
-        if (sorter.fillSlots()) {
-            store.addChunk(chunk.getId(), sorter.getFullGrid());
-        } else {
+        boolean isFull = sorter.fillSlots();
+ if (sorter.hasAllPairsInSlots()) {
+   GridSorter.Slots grid = sorter.getSlots();
+   KeyRuns keys = isFull ? KeyRuns.createProgression(grid.firstKey(), grid.keyStep(), grid.count()) : KeyRuns.compactSlots(grid.firstKey(), grid.keyStep(), grid.values(), grid.count());
+   store.addChunk(chunk.getId(), keys, grid.values()); } else {
             KeyValueBuffer pairs = sorter.mergePairs();
             store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
         }

@@ -195,9 +195,7 @@ final class ChunkProcessor {
                         .readValues(
                                 item.getRead().getFirstIndex(), item.getRead().getCount())));
             } else if (item.hasReadKeys()) {
-                int firstIndex = item.getReadKeys().getFirstIndex();
-                result.addAllKeys(Longs.asList(chunk.decodeKeys())
-                        .subList(firstIndex, firstIndex + item.getReadKeys().getCount()));
+                result.addAllKeys(Longs.asList(chunk.decodeKeys().readKeys(item.getReadKeys().getFirstIndex(), item.getReadKeys().getCount())));
             } else if (item.hasFindBreaks()) {
                 result.addAllBreakEnds(chunk.findBreakEnds(item.getFindBreaks()));
             } else if (item.hasListDefects()) {
@@ -205,7 +203,7 @@ final class ChunkProcessor {
                         .forEach(defect -> result.addDefects(GridMessages.toMessage(defect)));
             } else if (item.hasScanGrid()) {
                 result.setGridStatistics(GridMessages.toMessage(GridMessages.toSelection(item.getScanGrid())
-                        .describeRows(chunk.toReadings(), GridMessages.toFill(item.getScanGrid()))));
+                        .describeRows(chunk.decodeKeys(), row -> chunk.getValues().readValues(row, 1)[0], GridMessages.toFill(item.getScanGrid()))));
             } else {
                 result.setDescription(chunk.getDescription());
             }
@@ -280,8 +278,7 @@ final class ChunkProcessor {
                         position,
                         new ChunkChain(),
                         (chunk, node) -> toBatches(
-                                keyType,
-                                chunk.decodeKeys(),
+                                keyType, chunk.decodeAllKeys(),
                                 node.results().getFirst().chunkOutputs().getFirst())));
         return outputs.map(batches -> {
             ChunkItemResult.Builder result = ChunkItemResult.newBuilder().setIndex(item.getIndex());

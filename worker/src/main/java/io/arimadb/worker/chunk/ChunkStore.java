@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.model.readings.KeyRuns;
+
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.GuardedTask;
@@ -8,7 +10,7 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
-import io.arimadb.storage.GridSorter.FullGrid;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -120,8 +122,8 @@ public final class ChunkStore implements AutoCloseable {
         addEntry(toWholeView(id), ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR)));
     }
 
-    void addChunk(ChunkId id, FullGrid grid) {
-        addEntry(toWholeView(id), ChunkContents.fromGrid(pool, grid));
+    /** Requires distinct keys and finite values. */
+ void addChunk(ChunkId id, KeyRuns keys, double[] values) { addEntry(toWholeView(id), ChunkContents.create(pool, keys, values, keys.describeReadings(values[keys.getRowCount() - 1])));
     }
 
     /**
@@ -196,7 +198,7 @@ public final class ChunkStore implements AutoCloseable {
     <T> Optional<T> readChunk(ChunkView view, Function<ChunkContents, T> reader) {
         Entry entry = acquireEntry(view);
         if (entry == null && view.hasSelection()) {
-            entry = readChunk(toWholeView(view.getId()), whole -> whole.deriveView(pool, view.getSelection()))
+            entry = readChunk(toWholeView(view.getId()), whole -> ChunkViews.deriveView(pool, whole, view.getSelection()))
                     .map(derived -> addAndAcquireEntry(view, derived))
                     .orElse(null);
         }

@@ -1,0 +1,46 @@
+package io.arimadb.model.readings;
+
+import java.util.Arrays;
+
+/**
+ * Consecutive rows with a straight line across each gap: {@code rowCount} of {@code lines}, from {@code offset}. The arrays are
+ * never changed.
+ *
+ * @param missingRows the rows without a reading, ascending and relative to {@code offset}
+ * @param seeds for each of {@code missingRows}, a hash of its time
+ */
+record GappedRows(double[] lines, int offset, int rowCount, int[] missingRows, long[] seeds) {
+    double getValue(int row) {
+        return lines[offset + row];
+    }
+
+    int getReadingCount() {
+        return rowCount - missingRows.length;
+    }
+
+    int countMissingBefore(int row) {
+        int index = Arrays.binarySearch(missingRows, row);
+        return index < 0 ? ~index : index;
+    }
+
+    /** Returns the rows from {@code start} up to {@code end}. */
+    GappedRows slice(int start, int end) {
+        int first = countMissingBefore(start);
+        int[] rows = Arrays.copyOfRange(missingRows, first, countMissingBefore(end));
+        for (int i = 0; i < rows.length; i++) {
+            rows[i] -= start;
+        }
+        return new GappedRows(
+                lines, offset + start, end - start, rows, Arrays.copyOfRange(seeds, first, first + rows.length));
+    }
+
+    int[] listGapLengths() {
+        int[] lengths = new int[missingRows.length];
+        int gapCount = 0;
+        for (int i = 0; i < missingRows.length; i++) {
+            gapCount += i == 0 || missingRows[i] != missingRows[i - 1] + 1 ? 1 : 0;
+            lengths[gapCount - 1]++;
+        }
+        return Arrays.copyOf(lengths, gapCount);
+    }
+}

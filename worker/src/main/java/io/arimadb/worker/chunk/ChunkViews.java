@@ -1,0 +1,60 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.rpc.chunk.GridMessages;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.ReadingStatistics;
+import io.arimadb.model.readings.Readings;
+import java.util.function.Consumer;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.GapLayout;
+import io.arimadb.model.readings.Reading;
+import io.arimadb.rpc.proto.RowSelection;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.model.readings.GapSampler;
+import io.arimadb.rpc.proto.DrawInputs;
+
+/** Derives the rows that a fit sees of a whole chunk. They depend on nothing but it and the {@link RowSelection}. */
+final class ChunkViews {
+    private ChunkViews() {}
+
+    /** A chunk that loses no row is never expanded into an array of keys. */
+    static ChunkContents deriveView(MemoryPool pool, ChunkContents whole, RowSelection options) {
+        ReadingStatistics statistics = ChunkMessages.toStatistics(whole.getDescription());
+        boolean isSelected = statistics.duplicates().count() == 0
+                && options.getRange().getFirstKey() <= statistics.firstKey()
+                && options.getRange().getLastKey() >= statistics.last().key();
+        if (isSelected && options.hasPlacement()) {
+            KeyRuns keys = whole.decodeKeys();
+            if (GridMessages.toSelection(options.getPlacement()).keepsAllRows(keys)) {
+                return fillGaps(pool, keys, values -> whole.getValues().readValues(0, keys.getRowCount(), values), statistics, options);
+            }
+        }
+        Readings.Selection selection = isSelected
+                ? new Readings.Selection(whole.toReadings(), statistics)
+                : whole.toReadings().select(options.getRange().getFirstKey(), options.getRange().getLastKey(), OnDuplicate.valueOf(options.getOnDuplicate()));
+        if (!options.hasPlacement()) {
+            return ChunkContents.fromReadings(pool, selection.readings(), selection.statistics());
+        }
+        Readings kept = GridMessages.toSelection(options.getPlacement()).selectReadings(selection.readings());
+        return fillGaps(pool, KeyRuns.of(kept), values -> System.arraycopy(kept.values(), 0, values, 0, kept.count()), selection.statistics(), options);
+    }
+
+    /** {@code valueReader} writes the values at {@code keys} to the start of an array. */
+    private static ChunkContents fillGaps(MemoryPool pool, KeyRuns keys, Consumer<double[]> valueReader, ReadingStatistics statistics, RowSelection options) {
+        TimeGrid grid = GridMessages.toGrid(options.getPlacement().getGrid());
+        GapFill fill = GridMessages.toFill(options.getPlacement());
+        Reading previous = options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null;
+        GapLayout layout = new GapLayout(keys, grid, fill, previous);
+        double[] values = Scratch.acquire().values().getArray(layout.getRowCount());
+        valueReader.accept(values);
+        if (options.hasDrawInputs()) {
+            DrawInputs inputs = options.getDrawInputs();
+            new GapSampler(grid, fill).fillChunk(layout, values, GridMessages.toShifts(inputs), ChunkMessages.decodeDoubles(inputs.getEdgeValues()), inputs.getEndsSection());
+        } else {
+            layout.insertRows(values);
+        }
+        return ChunkContents.create(pool, layout.createRowKeys(), values, statistics);
+    }
+}
