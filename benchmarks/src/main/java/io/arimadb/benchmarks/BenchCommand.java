@@ -1,7 +1,5 @@
 package io.arimadb.benchmarks;
 
-import io.arimadb.benchmarks.search.GapsBenchmark;
-
 import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.analysts.CorrectionsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
@@ -9,6 +7,7 @@ import io.arimadb.benchmarks.kernel.KernelCommand;
 import io.arimadb.benchmarks.load.CopyBenchmark;
 import io.arimadb.benchmarks.overload.OverloadBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
+import io.arimadb.benchmarks.search.GapsBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
 import io.arimadb.benchmarks.survey.RankCommand;
@@ -31,7 +30,7 @@ import picocli.CommandLine.ScopeType;
             RankCommand.class,
             AnalystsBenchmark.class,
             CorrectionsBenchmark.class,
-GapsBenchmark.class,
+            GapsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
             OverloadBenchmark.class,

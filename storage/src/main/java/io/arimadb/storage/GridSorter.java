@@ -75,9 +75,11 @@ public final class GridSorter {
     }
 
     /** Returns, after {@link #fillSlots}, whether there are retained pairs and each has a slot. */
- public boolean hasAllPairsInSlots() { return filledCount > 0 && overflow.size() == 0; }
+    public boolean hasAllPairsInSlots() {
+        return filledCount > 0 && overflow.size() == 0;
+    }
 
- /** Requires {@link #fillSlots}. */
+    /** Requires {@link #fillSlots}. */
     public Slots getSlots() {
         return new Slots(firstSlotKey, step.value(), slots, slotCount);
     }

@@ -1,21 +1,21 @@
 package io.arimadb.benchmarks.search;
 
-import picocli.CommandLine.Mixin;
-import java.util.concurrent.Callable;
+import com.google.common.base.Ascii;
+import io.arimadb.benchmarks.BenchmarkCluster;
+import io.arimadb.benchmarks.Measurements;
+import io.arimadb.benchmarks.search.SearchClient.SearchResult;
 import io.arimadb.model.generator.SeriesSpec;
 import java.sql.Connection;
-import java.util.List;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import java.sql.SQLException;
-import java.util.random.RandomGenerator;
-import com.google.common.base.Ascii;
-import io.arimadb.benchmarks.Measurements;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
-import io.arimadb.benchmarks.BenchmarkCluster;
-import io.arimadb.benchmarks.search.SearchClient.SearchResult;
+import java.util.concurrent.Callable;
+import java.util.random.RandomGenerator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Times the same searches on copies of a series that lack different readings. Each copy passes through a coordinator. */
 @Command(name = "gaps", description = "Times an order search with missing readings against one on the complete series.")
@@ -68,11 +68,13 @@ public final class GapsBenchmark implements Callable<Integer> {
 
     /** The low digits of a sine are a hash of the row or the day. */
     private String createCondition(Pattern pattern, SeriesSpec spec) {
-        String hash = "abs(sin(ts / %s)) * 1e6".formatted(spec.getKeyStep() * (pattern == Pattern.DAYS ? ROWS_PER_DAY : 1));
+        String hash =
+                "abs(sin(ts / %s)) * 1e6".formatted(spec.getKeyStep() * (pattern == Pattern.DAYS ? ROWS_PER_DAY : 1));
         return "%s - floor(%1$s) >= %s".formatted(hash, pattern == Pattern.COMPLETE ? 0 : missingShare);
     }
 
-    private void timeSearches(SearchClient client, Pattern pattern, long seed, Measurements timings) throws SQLException {
+    private void timeSearches(SearchClient client, Pattern pattern, long seed, Measurements timings)
+            throws SQLException {
         RandomGenerator random = new SplittableRandom(seed);
         for (int index = 0; index <= warmCount; index++) {
             String caseName = (index == 0 ? "cold, " : "warm, ") + Ascii.toLowerCase(pattern.name());

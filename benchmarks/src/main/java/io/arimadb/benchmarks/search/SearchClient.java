@@ -79,7 +79,8 @@ public record SearchClient(Connection connection, String table, long keyStep) {
     SearchClient copyRows(String condition) throws SQLException {
         SearchClient copy = new SearchClient(connection, table + "_copy", keyStep);
         copy.dropTable();
-        execute("CREATE TABLE %s WITH (time_column = 'ts') AS SELECT ts, value FROM %s WHERE %s".formatted(copy.table, table, condition));
+        execute("CREATE TABLE %s WITH (time_column = 'ts') AS SELECT ts, value FROM %s WHERE %s"
+                .formatted(copy.table, table, condition));
         return copy;
     }
 

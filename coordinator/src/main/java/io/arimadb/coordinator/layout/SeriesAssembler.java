@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.model.readings.KeyRuns;
-
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -14,6 +12,7 @@ import io.arimadb.model.readings.Defect;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GridSelection;
 import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.KeySample;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.ReadingStatistics;
@@ -137,8 +136,9 @@ final class SeriesAssembler {
                     scans.stream().filter(scan -> scan.readingCount() > 0).toList();
             for (int i = 1; i < nonEmptyScans.size(); i++) {
                 long lastKey = nonEmptyScans.get(i - 1).last().key();
- KeyRuns keys = KeyRuns.createProgression(lastKey, nonEmptyScans.get(i).firstKey() - lastKey, 2);
- defects.addAll(Defect.listGaps(plan.grid(), keys, 1));
+                KeyRuns keys =
+                        KeyRuns.createProgression(lastKey, nonEmptyScans.get(i).firstKey() - lastKey, 2);
+                defects.addAll(Defect.listGaps(plan.grid(), keys, 1));
             }
         }
         return new SeriesDefects(

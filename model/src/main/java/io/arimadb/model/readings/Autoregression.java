@@ -1,10 +1,9 @@
 package io.arimadb.model.readings;
 
-import java.util.function.IntToDoubleFunction;
-
 import static io.arimadb.model.readings.WindowSums.DISTANCES_PER_SCAN;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * A least-squares autoregression with an intercept, on a subset of the lags.
@@ -16,15 +15,17 @@ import java.util.Arrays;
 record Autoregression(int[] lags, double[] weights, double intercept, double deviation) {
     /** Requires the first {@code count} of {@code values} to be nearly centered, and to outnumber the last lag and the number of lags together. */
     static Autoregression fit(double[] values, int count, int[] lags) {
- int maxLag = lags[lags.length - 1];
- int equationCount = count - maxLag;
- double[] means = new double[lags.length];
- double sum = WindowSums.sumRange(values, maxLag, count);
- for (int i = 0, lag = 0; i < lags.length; i++) {
-   for (; lag < lags[i]; lag++) { sum += values[maxLag - lag - 1] - values[count - lag - 1]; }
-   means[i] = sum / equationCount;
- }
- double[][] covariances = computeProducts(values, count, lags);
+        int maxLag = lags[lags.length - 1];
+        int equationCount = count - maxLag;
+        double[] means = new double[lags.length];
+        double sum = WindowSums.sumRange(values, maxLag, count);
+        for (int i = 0, lag = 0; i < lags.length; i++) {
+            for (; lag < lags[i]; lag++) {
+                sum += values[maxLag - lag - 1] - values[count - lag - 1];
+            }
+            means[i] = sum / equationCount;
+        }
+        double[][] covariances = computeProducts(values, count, lags);
         ProfileCholesky normalEquations = new ProfileCholesky(new int[lags.length - 1]);
         double[] rightSide = new double[lags.length - 1];
         for (int i = 0; i < lags.length; i++) {
@@ -65,87 +66,98 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
     }
 
     /**
- * Replaces the values at {@code missingRows} with a draw from their distribution given the others among the first {@code count}.
- * The residuals are linear in those values, whose precision matrix is thus banded. The rows before the last lag keep their values.
- *
- * @param noise gives a standard normal value for each index of {@code missingRows}
- */
-void redrawValues(double[] values, int count, int[] missingRows, IntToDoubleFunction noise) {
-  int maxLag = getMaxLag();
-  double[] polynomial = getPolynomial(0);
-  double[] weightProducts = new double[maxLag + 1];
-  for (int i = 0; i < lags.length; i++) {
-      for (int j = 0; j <= i; j++) {
-          weightProducts[lags[i] - lags[j]] += weights[i] * weights[j];
-      }
-  }
-  int[] distances = listNonzeroIndexes(weightProducts);
-  double offset = intercept * WindowSums.sumRange(weights, 0, weights.length);
-  int[] firstColumns = findFirstColumns(missingRows);
-  ProfileCholesky precision = new ProfileCholesky(firstColumns);
-  double[] steps = new double[missingRows.length];
-  for (int i = 0; i < steps.length; i++) {
-      int row = missingRows[i];
-      if (row < maxLag) { continue; }
-      int residualCount = count - row;
-      steps[i] = residualCount > maxLag ? offset - filterSymmetrically(values, row, weightProducts, distances) : -computeLastGradient(values, count, row);
-      for (int j = i; j >= firstColumns[i] && missingRows[j] >= maxLag; j--) {
-          int distance = row - missingRows[j];
-          precision.addEntry(i, j, residualCount > maxLag - distance ? weightProducts[distance] : WindowSums.sumProducts(polynomial, distance, 0, residualCount));
-      }
-  }
-  precision.factorize();
-  precision.solveLower(steps);
-  for (int i = 0; i < steps.length; i++) {
-      steps[i] += deviation * noise.applyAsDouble(i);
-  }
-  precision.solveUpper(steps);
-  for (int i = 0; i < steps.length; i++) {
-      values[missingRows[i]] += steps[i];
-  }
-}
-
-/** {@code distances} lists the nonzero {@code taps}, the first of which is at distance 0. */
-private static double filterSymmetrically(double[] values, int row, double[] taps, int[] distances) {
-  double sum = taps[0] * values[row];
-  for (int i = 1; i < distances.length; i++) {
-     sum += taps[distances[i]] * (values[row - distances[i]] + values[row + distances[i]]);
-  }
-  return sum;
-}
-
-/** Returns half the derivative of the sum of squares by the value at {@code row}, some of whose residuals are past the end. */
-private double computeLastGradient(double[] values, int count, int row) {
-  double gradient = 0;
-  for (int k = 0; k < lags.length && row + lags[k] < count; k++) {
-    double residual = -intercept;
-    for (int i = 0; i < lags.length; i++) {
-       residual += weights[i] * values[row + lags[k] - lags[i]];
-    }
-    gradient += weights[k] * residual;
-  }
-  return gradient;
-}
-
-private int[] findFirstColumns(int[] missingRows) {
-    int[] firstColumns = new int[missingRows.length];
-    for (int i = 0, column = 0; i < firstColumns.length; i++) {
-        while (missingRows[i] - missingRows[column] > getMaxLag()) {
-            column++;
+     * Replaces the values at {@code missingRows} with a draw from their distribution given the others among the first {@code count}.
+     * The residuals are linear in those values, whose precision matrix is thus banded. The rows before the last lag keep their values.
+     *
+     * @param noise gives a standard normal value for each index of {@code missingRows}
+     */
+    void redrawValues(double[] values, int count, int[] missingRows, IntToDoubleFunction noise) {
+        int maxLag = getMaxLag();
+        double[] polynomial = getPolynomial(0);
+        double[] weightProducts = new double[maxLag + 1];
+        for (int i = 0; i < lags.length; i++) {
+            for (int j = 0; j <= i; j++) {
+                weightProducts[lags[i] - lags[j]] += weights[i] * weights[j];
+            }
         }
-        firstColumns[i] = column;
+        int[] distances = listNonzeroIndexes(weightProducts);
+        double offset = intercept * WindowSums.sumRange(weights, 0, weights.length);
+        int[] firstColumns = findFirstColumns(missingRows);
+        ProfileCholesky precision = new ProfileCholesky(firstColumns);
+        double[] steps = new double[missingRows.length];
+        for (int i = 0; i < steps.length; i++) {
+            int row = missingRows[i];
+            if (row < maxLag) {
+                continue;
+            }
+            int residualCount = count - row;
+            steps[i] = residualCount > maxLag
+                    ? offset - filterSymmetrically(values, row, weightProducts, distances)
+                    : -computeLastGradient(values, count, row);
+            for (int j = i; j >= firstColumns[i] && missingRows[j] >= maxLag; j--) {
+                int distance = row - missingRows[j];
+                precision.addEntry(
+                        i,
+                        j,
+                        residualCount > maxLag - distance
+                                ? weightProducts[distance]
+                                : WindowSums.sumProducts(polynomial, distance, 0, residualCount));
+            }
+        }
+        precision.factorize();
+        precision.solveLower(steps);
+        for (int i = 0; i < steps.length; i++) {
+            steps[i] += deviation * noise.applyAsDouble(i);
+        }
+        precision.solveUpper(steps);
+        for (int i = 0; i < steps.length; i++) {
+            values[missingRows[i]] += steps[i];
+        }
     }
-    return firstColumns;
-}
 
-private static int[] listNonzeroIndexes(double[] values) {
-  int[] indexes = new int[values.length];
-  int count = 0;
-  for (int i = 0; i < values.length; i++) {
-    if (values[i] != 0) { indexes[count++] = i; }
-  }
-  return Arrays.copyOf(indexes, count);
-}
+    /** {@code distances} lists the nonzero {@code taps}, the first of which is at distance 0. */
+    private static double filterSymmetrically(double[] values, int row, double[] taps, int[] distances) {
+        double sum = taps[0] * values[row];
+        for (int i = 1; i < distances.length; i++) {
+            sum += taps[distances[i]] * (values[row - distances[i]] + values[row + distances[i]]);
+        }
+        return sum;
+    }
+
+    /** Returns half the derivative of the sum of squares by the value at {@code row}, some of whose residuals are past the end. */
+    private double computeLastGradient(double[] values, int count, int row) {
+        double gradient = 0;
+        for (int k = 0; k < lags.length && row + lags[k] < count; k++) {
+            double residual = -intercept;
+            for (int i = 0; i < lags.length; i++) {
+                residual += weights[i] * values[row + lags[k] - lags[i]];
+            }
+            gradient += weights[k] * residual;
+        }
+        return gradient;
+    }
+
+    private int[] findFirstColumns(int[] missingRows) {
+        int[] firstColumns = new int[missingRows.length];
+        for (int i = 0, column = 0; i < firstColumns.length; i++) {
+            while (missingRows[i] - missingRows[column] > getMaxLag()) {
+                column++;
+            }
+            firstColumns[i] = column;
+        }
+        return firstColumns;
+    }
+
+    private static int[] listNonzeroIndexes(double[] values) {
+        int[] indexes = new int[values.length];
+        int count = 0;
+        for (int i = 0; i < values.length; i++) {
+            if (values[i] != 0) {
+                indexes[count++] = i;
+            }
+        }
+        return Arrays.copyOf(indexes, count);
+    }
 
     /** Given this model of a series' differences minus {@code center}, returns the same model of the series. */
     Autoregression integrate(int differenceCount, double center) {
@@ -156,9 +168,14 @@ private static int[] listNonzeroIndexes(double[] values) {
             }
         }
         int[] levelLags = listNonzeroIndexes(polynomial);
- double[] levelWeights = new double[levelLags.length];
- Arrays.setAll(levelWeights, i -> polynomial[levelLags[i]]);
- return new Autoregression(levelLags, levelWeights, intercept + center * WindowSums.sumRange(weights, 0, weights.length), deviation); }
+        double[] levelWeights = new double[levelLags.length];
+        Arrays.setAll(levelWeights, i -> polynomial[levelLags[i]]);
+        return new Autoregression(
+                levelLags,
+                levelWeights,
+                intercept + center * WindowSums.sumRange(weights, 0, weights.length),
+                deviation);
+    }
 
     /** Returns the lower triangle of the products of the lagged columns. Pairs at one distance share a scan of the values. */
     private static double[][] computeProducts(double[] values, int count, int[] lags) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -41,11 +40,14 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
 
     /** Returns the index of each reading that ends a break. */
     public static List<Integer> findBreakEnds(KeyRuns keys, TimeGrid grid, GapFill fill) {
-  List<Integer> endIndexes = new ArrayList<>();
-  GapLayout.visitGaps(keys, grid, null, (endIndex, missingCount) -> {
-    if (fill.isBreak(missingCount)) { endIndexes.add(endIndex); }
-  });
-  return endIndexes; }
+        List<Integer> endIndexes = new ArrayList<>();
+        GapLayout.visitGaps(keys, grid, null, (endIndex, missingCount) -> {
+            if (fill.isBreak(missingCount)) {
+                endIndexes.add(endIndex);
+            }
+        });
+        return endIndexes;
+    }
 
     /**
      * Measures the break before the reading at {@code endIndex}.
@@ -126,22 +128,23 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     }
 
     static List<BreakShift> findAll(Readings series, TimeGrid grid, GapFill fill) {
-        List<Break> breaks = findBreakEnds(KeyRuns.of(series), grid, fill).stream().map(endIndex -> measureBreak(series, endIndex, grid, fill))
+        List<Break> breaks = findBreakEnds(KeyRuns.of(series), grid, fill).stream()
+                .map(endIndex -> measureBreak(series, endIndex, grid, fill))
                 .toList();
         return accumulateShifts(breaks, grid, fill);
     }
 
     /** Adds {@code shifts} to the {@code values} at {@code keys}. */
- static void applyAll(List<BreakShift> shifts, KeyRuns keys, double[] values, TimeGrid grid) {
-   KeyRuns.Cursor cursor = keys.createCursor();
-   int row = 0;
-   for (BreakShift shift : shifts) {
-     for (; row < keys.getRowCount() && cursor.getKey(row) <= shift.lastKey; row++) {
-       long index = grid.getIndex(cursor.getKey(row));
-       values[row] += shift.levels.get(Math.floorMod(index, shift.levels.size())) + shift.getRise(index, grid);
-     }
-   }
- }
+    static void applyAll(List<BreakShift> shifts, KeyRuns keys, double[] values, TimeGrid grid) {
+        KeyRuns.Cursor cursor = keys.createCursor();
+        int row = 0;
+        for (BreakShift shift : shifts) {
+            for (; row < keys.getRowCount() && cursor.getKey(row) <= shift.lastKey; row++) {
+                long index = grid.getIndex(cursor.getKey(row));
+                values[row] += shift.levels.get(Math.floorMod(index, shift.levels.size())) + shift.getRise(index, grid);
+            }
+        }
+    }
 
     private double getRise(long index, TimeGrid grid) {
         return slope == 0 ? 0 : slope * (double) (index - grid.getIndex(lastKey));

@@ -1,11 +1,11 @@
 package io.arimadb.model.readings;
 
-import java.util.Arrays;
-import com.google.common.primitives.Longs;
-import java.util.BitSet;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
@@ -197,7 +197,8 @@ final class ConditionalDraw {
             model = Autoregression.fit(values, rowCount, lags);
         } else {
             double center = computeDifferences(differenceCount);
-            model = Autoregression.fit(differences, rowCount - differenceCount, lags).integrate(differenceCount, center);
+            model = Autoregression.fit(differences, rowCount - differenceCount, lags)
+                    .integrate(differenceCount, center);
         }
         model.redrawValues(values, rowCount, missingRows, i -> RandomSequence.getFillNoise(seeds[i], iteration));
         return model.deviation();

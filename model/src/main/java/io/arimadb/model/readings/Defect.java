@@ -16,14 +16,14 @@ public record Defect(Kind kind, long firstKey, long lastKey, long count) {
 
     /** Returns the first {@code maxCount} gaps between the ascending {@code keys}, which have distinct grid times. */
     public static List<Defect> listGaps(TimeGrid grid, KeyRuns keys, int maxCount) {
-  List<Defect> gaps = new ArrayList<>();
-  GapLayout.visitGaps(keys, grid, null, (endIndex, count) -> {
-    if (gaps.size() < maxCount) {
-      long firstKey = grid.getKey(grid.getIndex(keys.getKey(endIndex - 1)) + 1);
-      gaps.add(new Defect(Kind.GAP, firstKey, grid.getKey(grid.getIndex(keys.getKey(endIndex)) - 1), count));
-    }
-  });
-  return gaps;
+        List<Defect> gaps = new ArrayList<>();
+        GapLayout.visitGaps(keys, grid, null, (endIndex, count) -> {
+            if (gaps.size() < maxCount) {
+                long firstKey = grid.getKey(grid.getIndex(keys.getKey(endIndex - 1)) + 1);
+                gaps.add(new Defect(Kind.GAP, firstKey, grid.getKey(grid.getIndex(keys.getKey(endIndex)) - 1), count));
+            }
+        });
+        return gaps;
     }
 
     /** Returns the first {@code maxCount} repeated times among the sorted {@code keys} in an inclusive range. */

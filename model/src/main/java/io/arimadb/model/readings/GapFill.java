@@ -1,10 +1,7 @@
 package io.arimadb.model.readings;
 
 import java.util.Arrays;
-
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How a view fills gaps with rows. A filled row takes the key of the reading that ends its gap, and so belongs to that

@@ -1,8 +1,8 @@
 package io.arimadb.model.readings;
 
 import com.google.common.primitives.ImmutableIntArray;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that a {@link GapFill} inserts among readings with distinct grid times. Immutable. */
 public final class GapLayout {
@@ -43,7 +43,8 @@ public final class GapLayout {
     static void visitGaps(KeyRuns keys, TimeGrid grid, @Nullable Reading previous, GapConsumer consumer) {
         KeyRuns.Cursor cursor = keys.createCursor();
         for (int index = 0; index < keys.getRowCount(); index = cursor.skipRegularRows(index, grid)) {
-            long keyBefore = index > 0 ? cursor.getKey(index - 1) : previous == null ? cursor.getKey(0) : previous.key();
+            long keyBefore =
+                    index > 0 ? cursor.getKey(index - 1) : previous == null ? cursor.getKey(0) : previous.key();
             long missingCount = grid.countMissing(keyBefore, cursor.getKey(index));
             if (missingCount > 0) {
                 consumer.accept(index, missingCount);

@@ -1,13 +1,11 @@
 package io.arimadb.model.readings;
 
-import io.arimadb.model.generator.RandomSequence;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Longs;
+import io.arimadb.model.generator.RandomSequence;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +14,6 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fills gaps with a {@link ConditionalDraw}, window by window. A window is an aligned interval of the grid, and has the gaps
@@ -58,23 +55,34 @@ public final class GapSampler {
     private record Window(int start, int end, int sectionStart, int sectionEnd) {}
 
     /**
- * Readings with a straight line across each gap.
- *
- * @param previousValue that of the reading before row 0, or NaN
- * @param filledKeys the key of each missing row of {@code rows}
- */
- private record Lines(GapLayout layout, GappedRows rows, double previousValue, long[] filledKeys) {
-   /** Returns the index of the window's first missing row. */
-   int getFirstIndex(Window window) { return layout.countFilledBefore(window.start - 1); }
+     * Readings with a straight line across each gap.
+     *
+     * @param previousValue that of the reading before row 0, or NaN
+     * @param filledKeys the key of each missing row of {@code rows}
+     */
+    private record Lines(GapLayout layout, GappedRows rows, double previousValue, long[] filledKeys) {
+        /** Returns the index of the window's first missing row. */
+        int getFirstIndex(Window window) {
+            return layout.countFilledBefore(window.start - 1);
+        }
 
-   int countMissing(Window window) { return layout.countFilledBefore(window.end - 1) - getFirstIndex(window); }
+        int countMissing(Window window) {
+            return layout.countFilledBefore(window.end - 1) - getFirstIndex(window);
+        }
 
-   /** Returns the rows from {@code start}, which is -1 for the previous reading, up to {@code end}. */
-   GappedRows slice(int start, int end) {
-     GappedRows slice = rows.slice(start, end);
-     return start >= 0 ? slice : new GappedRows(Doubles.concat(new double[] {previousValue}, Arrays.copyOf(rows.lines(), end)), 0, slice.rowCount(), slice.missingRows(), slice.seeds());
-   }
- }
+        /** Returns the rows from {@code start}, which is -1 for the previous reading, up to {@code end}. */
+        GappedRows slice(int start, int end) {
+            GappedRows slice = rows.slice(start, end);
+            return start >= 0
+                    ? slice
+                    : new GappedRows(
+                            Doubles.concat(new double[] {previousValue}, Arrays.copyOf(rows.lines(), end)),
+                            0,
+                            slice.rowCount(),
+                            slice.missingRows(),
+                            slice.seeds());
+        }
+    }
 
     public GapSampler(TimeGrid grid, GapFill fill) {
         this.grid = grid;
@@ -100,10 +108,11 @@ public final class GapSampler {
 
     /** Returns a whole series with its gaps filled. */
     Readings fillSeries(Readings readings) {
-  GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
-  double[] values = Arrays.copyOf(readings.values(), layout.getRowCount());
-  fillChunk(layout, values, BreakShift.findAll(readings, grid, fill), new double[0], true);
-  return layout.createRowKeys().toReadings(values); }
+        GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
+        double[] values = Arrays.copyOf(readings.values(), layout.getRowCount());
+        fillChunk(layout, values, BreakShift.findAll(readings, grid, fill), new double[0], true);
+        return layout.createRowKeys().toReadings(values);
+    }
 
     /**
      * Fills the gaps of a chunk, which then equals its rows in the whole series.
@@ -113,28 +122,29 @@ public final class GapSampler {
      * @param shifts those that apply to the readings and to the one before them
      * @param endsSection whether no reading of the last one's section follows the chunk
      */
-    public void fillChunk(GapLayout layout, double[] values, List<BreakShift> shifts, double[] edgeValues, boolean endsSection) {
-  KeyRuns keys = layout.getKeys();
-  Reading previous = layout.getPrevious();
-  boolean startsSection = previous == null || !areInOneSection(previous.key(), keys.getKey(0));
-  Lines lines = createLines(layout, values, shifts);
-  ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
-  double[] drawn = new double[layout.getFilledCount()];
-  int usedCount = 0;
-  for (Window window : listWindows(keys)) {
-     int count = lines.countMissing(window);
-     if ((!startsSection && isEdge(window, 0)) || (!endsSection && isEdge(window, keys.getRowCount()))) {
-        System.arraycopy(edgeValues, usedCount, drawn, lines.getFirstIndex(window), count);
-        usedCount += count;
-     } else if (count > 0) {
-        System.arraycopy(drawWindow(draw, lines, window), 0, drawn, lines.getFirstIndex(window), count);
-     }
-  }
-  checkArgument(usedCount == edgeValues.length, "got %s edgeValues for %s rows", edgeValues.length, usedCount);
-  for (int i = 0; i < drawn.length; i++) {
-     values[lines.rows.missingRows()[i]] = drawn[i];
-  }
-}
+    public void fillChunk(
+            GapLayout layout, double[] values, List<BreakShift> shifts, double[] edgeValues, boolean endsSection) {
+        KeyRuns keys = layout.getKeys();
+        Reading previous = layout.getPrevious();
+        boolean startsSection = previous == null || !areInOneSection(previous.key(), keys.getKey(0));
+        Lines lines = createLines(layout, values, shifts);
+        ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
+        double[] drawn = new double[layout.getFilledCount()];
+        int usedCount = 0;
+        for (Window window : listWindows(keys)) {
+            int count = lines.countMissing(window);
+            if ((!startsSection && isEdge(window, 0)) || (!endsSection && isEdge(window, keys.getRowCount()))) {
+                System.arraycopy(edgeValues, usedCount, drawn, lines.getFirstIndex(window), count);
+                usedCount += count;
+            } else if (count > 0) {
+                System.arraycopy(drawWindow(draw, lines, window), 0, drawn, lines.getFirstIndex(window), count);
+            }
+        }
+        checkArgument(usedCount == edgeValues.length, "got %s edgeValues for %s rows", edgeValues.length, usedCount);
+        for (int i = 0; i < drawn.length; i++) {
+            values[lines.rows.missingRows()[i]] = drawn[i];
+        }
+    }
 
     /**
      * Returns only the filled rows of the edge windows at some chunk boundaries.
@@ -143,21 +153,21 @@ public final class GapSampler {
      * @param boundaries the indexes in {@code readings} at which a chunk starts within a section
      */
     public Readings drawEdgeWindows(Readings readings, List<Integer> boundaries, List<BreakShift> shifts) {
-  GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
-  Lines lines = createLines(layout, Arrays.copyOf(readings.values(), layout.getRowCount()), shifts);
-  ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
-  LongStream.Builder keys = LongStream.builder();
-  DoubleStream.Builder values = DoubleStream.builder();
-  for (Window window : listWindows(layout.getKeys())) {
-      if (lines.countMissing(window) > 0 && boundaries.stream().anyMatch(boundary -> isEdge(window, boundary))) {
-          double[] drawn = drawWindow(draw, lines, window);
-          for (int i = 0; i < drawn.length; i++) {
-              keys.add(lines.filledKeys[lines.getFirstIndex(window) + i]);
-              values.add(drawn[i]);
-          }
-      }
-  }
-  long[] keyArray = keys.build().toArray();
+        GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
+        Lines lines = createLines(layout, Arrays.copyOf(readings.values(), layout.getRowCount()), shifts);
+        ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
+        LongStream.Builder keys = LongStream.builder();
+        DoubleStream.Builder values = DoubleStream.builder();
+        for (Window window : listWindows(layout.getKeys())) {
+            if (lines.countMissing(window) > 0 && boundaries.stream().anyMatch(boundary -> isEdge(window, boundary))) {
+                double[] drawn = drawWindow(draw, lines, window);
+                for (int i = 0; i < drawn.length; i++) {
+                    keys.add(lines.filledKeys[lines.getFirstIndex(window) + i]);
+                    values.add(drawn[i]);
+                }
+            }
+        }
+        long[] keyArray = keys.build().toArray();
         return new Readings(keyArray, values.build().toArray(), keyArray.length);
     }
 
@@ -169,24 +179,25 @@ public final class GapSampler {
     }
 
     /** Shifts {@code values}, and inserts the lines into them. */
-private Lines createLines(GapLayout layout, double[] values, List<BreakShift> shifts) {
-  Reading previous = layout.getPrevious();
-  double[] previousValue = {Double.NaN};
-  if (previous != null) {
-    previousValue[0] = previous.value();
-    BreakShift.applyAll(shifts, KeyRuns.createProgression(previous.key(), 0, 1), previousValue, grid);
-  }
-  BreakShift.applyAll(shifts, layout.getKeys(), values, grid);
-  layout.insertRows(values, previousValue[0]);
-  int[] missingRows = new int[layout.getFilledCount()];
-  long[] keys = new long[missingRows.length];
-  layout.listFilledRows(missingRows, keys);
-  long[] seeds = new long[keys.length];
-  for (int i = seeds.length - 1; i >= 0; i--) {
-     seeds[i] = RandomSequence.mixBits(i == seeds.length - 1 || keys[i + 1] != keys[i] ? keys[i] : seeds[i + 1]);
-  }
-  return new Lines(layout, new GappedRows(values, 0, layout.getRowCount(), missingRows, seeds), previousValue[0], keys);
-}
+    private Lines createLines(GapLayout layout, double[] values, List<BreakShift> shifts) {
+        Reading previous = layout.getPrevious();
+        double[] previousValue = {Double.NaN};
+        if (previous != null) {
+            previousValue[0] = previous.value();
+            BreakShift.applyAll(shifts, KeyRuns.createProgression(previous.key(), 0, 1), previousValue, grid);
+        }
+        BreakShift.applyAll(shifts, layout.getKeys(), values, grid);
+        layout.insertRows(values, previousValue[0]);
+        int[] missingRows = new int[layout.getFilledCount()];
+        long[] keys = new long[missingRows.length];
+        layout.listFilledRows(missingRows, keys);
+        long[] seeds = new long[keys.length];
+        for (int i = seeds.length - 1; i >= 0; i--) {
+            seeds[i] = RandomSequence.mixBits(i == seeds.length - 1 || keys[i + 1] != keys[i] ? keys[i] : seeds[i + 1]);
+        }
+        return new Lines(
+                layout, new GappedRows(values, 0, layout.getRowCount(), missingRows, seeds), previousValue[0], keys);
+    }
 
     private List<Window> listWindows(KeyRuns keys) {
         List<Window> windows = new ArrayList<>();
@@ -194,10 +205,7 @@ private Lines createLines(GapLayout layout, double[] values, List<BreakShift> sh
             sectionEnd = findRunEnd(keys, sectionStart, keys.getRowCount(), this::getSectionIndex);
             for (int start = sectionStart; start < sectionEnd; start = windows.getLast().end) {
                 int end = findRunEnd(
-                        keys,
-                        start,
-                        start + Math.min(windowLength, sectionEnd - start),
-                        this::getWindowIndex);
+                        keys, start, start + Math.min(windowLength, sectionEnd - start), this::getWindowIndex);
                 windows.add(new Window(start, end, sectionStart, sectionEnd));
             }
         }
@@ -229,23 +237,29 @@ private Lines createLines(GapLayout layout, double[] values, List<BreakShift> sh
     }
 
     /** Returns the values of a window's missing rows. */
-private double[] drawWindow(ConditionalDraw draw, Lines lines, Window window) {
-  GapLayout layout = lines.layout;
-  int maxMarginRowCount = MAX_ROWS_PER_MARGIN_READING * marginReadingCount;
-  int firstRow = layout.getRow(window.start - 1) + 1;
-  int endRow = layout.getRow(window.end - 1) + 1;
-  // A gap at the start of a section still needs the reading before it.
-  int first = firstRow < layout.getRow(window.sectionStart) ? window.start - 1 : Math.max(window.sectionStart, window.start - marginReadingCount);
-  while (firstRow - layout.getRow(first) > maxMarginRowCount) { first++; }
-  int last = Math.min(window.sectionEnd - window.end, marginReadingCount) + window.end - 1;
-  while (layout.getRow(last) - endRow > maxMarginRowCount) { last--; }
-  GappedRows rows = lines.slice(layout.getRow(first), layout.getRow(last) + 1);
-  boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (rows.rowCount() - 1);
-  int marginRowCount = firstRow - layout.getRow(first);
-  double[] drawn = draw.drawValues(rows, marginRowCount, isDense ? denseLags : lags);
-  int firstIndex = rows.countMissingBefore(marginRowCount);
-  return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
-}
+    private double[] drawWindow(ConditionalDraw draw, Lines lines, Window window) {
+        GapLayout layout = lines.layout;
+        int maxMarginRowCount = MAX_ROWS_PER_MARGIN_READING * marginReadingCount;
+        int firstRow = layout.getRow(window.start - 1) + 1;
+        int endRow = layout.getRow(window.end - 1) + 1;
+        // A gap at the start of a section still needs the reading before it.
+        int first = firstRow < layout.getRow(window.sectionStart)
+                ? window.start - 1
+                : Math.max(window.sectionStart, window.start - marginReadingCount);
+        while (firstRow - layout.getRow(first) > maxMarginRowCount) {
+            first++;
+        }
+        int last = Math.min(window.sectionEnd - window.end, marginReadingCount) + window.end - 1;
+        while (layout.getRow(last) - endRow > maxMarginRowCount) {
+            last--;
+        }
+        GappedRows rows = lines.slice(layout.getRow(first), layout.getRow(last) + 1);
+        boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (rows.rowCount() - 1);
+        int marginRowCount = firstRow - layout.getRow(first);
+        double[] drawn = draw.drawValues(rows, marginRowCount, isDense ? denseLags : lags);
+        int firstIndex = rows.countMissingBefore(marginRowCount);
+        return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
+    }
 
     /** Returns the first lags, and those that follow each sum of whole seasons, where a seasonal model has its weights. */
     private static int[] listLags(List<Integer> periods, int shortLagCount) {

@@ -1,11 +1,9 @@
 package io.arimadb.model.readings;
 
-import java.util.function.IntToDoubleFunction;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
-import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,33 +24,35 @@ public record GridSelection(
     }
 
     public boolean keepsAllRows(KeyRuns keys) {
-  KeyRuns.Cursor rows = keys.createCursor();
-  int row = 0;
-  while (row < rows.getCount() && isKept(rows, row, grid.getIndex(rows.getKey(row)))) {
-     row = skipRegularRows(rows, row);
-  }
-  return row == rows.getCount();
-}
+        KeyRuns.Cursor rows = keys.createCursor();
+        int row = 0;
+        while (row < rows.getCount() && isKept(rows, row, grid.getIndex(rows.getKey(row)))) {
+            row = skipRegularRows(rows, row);
+        }
+        return row == rows.getCount();
+    }
 
-public Readings selectReadings(Readings readings) {
-  KeyRuns allKeys = KeyRuns.of(readings);
-  if (keepsAllRows(allKeys)) { return readings; }
-  KeyRuns.Cursor rows = allKeys.createCursor();
-  long[] keys = new long[rows.getCount()];
-  double[] values = new double[rows.getCount()];
-  int count = 0;
-  for (int i = 0; i < rows.getCount(); i++) {
-      if (isKept(rows, i, grid.getIndex(readings.keys()[i]))) {
-          keys[count] = readings.keys()[i];
-          values[count++] = readings.values()[i];
-      }
-  }
-  return new Readings(keys, values, count);
-}
+    public Readings selectReadings(Readings readings) {
+        KeyRuns allKeys = KeyRuns.of(readings);
+        if (keepsAllRows(allKeys)) {
+            return readings;
+        }
+        KeyRuns.Cursor rows = allKeys.createCursor();
+        long[] keys = new long[rows.getCount()];
+        double[] values = new double[rows.getCount()];
+        int count = 0;
+        for (int i = 0; i < rows.getCount(); i++) {
+            if (isKept(rows, i, grid.getIndex(readings.keys()[i]))) {
+                keys[count] = readings.keys()[i];
+                values[count++] = readings.values()[i];
+            }
+        }
+        return new Readings(keys, values, count);
+    }
 
     /** Leaves out the gap before the first kept row, which {@link GridStatistics#append} adds. */
     public GridStatistics describeRows(KeyRuns keys, IntToDoubleFunction values, GapFill fill) {
- KeyRuns.Cursor rows = keys.createCursor();
+        KeyRuns.Cursor rows = keys.createCursor();
         Occurrences gaps = Occurrences.NONE;
         Occurrences offGridRows = Occurrences.NONE;
         long missingCount = 0;
@@ -82,8 +82,8 @@ public Readings selectReadings(Readings readings) {
             readingCount += lastRow - i;
             i = lastRow;
         }
-        
-Reading last = new Reading(rows.getKey(lastRow), values.applyAsDouble(lastRow));
+
+        Reading last = new Reading(rows.getKey(lastRow), values.applyAsDouble(lastRow));
         return new GridStatistics(
                 readingCount,
                 rows.getKey(firstRow),
@@ -98,9 +98,7 @@ Reading last = new Reading(rows.getKey(lastRow), values.applyAsDouble(lastRow));
     /** Returns the next row after {@code row} that needs a look: those that follow a row on the grid at its interval do not. */
     private int skipRegularRows(KeyRuns.Cursor rows, int row) {
         long key = rows.getKey(row);
-        return grid.getDeviation(key, grid.getIndex(key)) == 0
-                ? rows.skipRegularRows(row, grid)
-                : row + 1;
+        return grid.getDeviation(key, grid.getIndex(key)) == 0 ? rows.skipRegularRows(row, grid) : row + 1;
     }
 
     private SpacingRuns findRuns(KeyRuns.Cursor rows) {

@@ -1,9 +1,9 @@
 package io.arimadb.model.readings;
 
-import java.util.Arrays;
-import com.google.common.primitives.Longs;
-import java.util.Objects;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Ascending keys as runs at one spacing, so that work on a regular series costs what its gaps cost. The arrays are never changed.
@@ -18,7 +18,9 @@ public record KeyRuns(long step, long[] firstKeys, int[] firstRows) {
     final class Cursor {
         private int run;
 
-int getCount() { return getRowCount(); }
+        int getCount() {
+            return getRowCount();
+        }
 
         long getKey(int row) {
             moveTo(row);
@@ -129,9 +131,11 @@ int getCount() { return getRowCount(); }
     }
 
     /** Pairs the keys with the first elements of {@code values}. */
- public Readings toReadings(double[] values) { return new Readings(readKeys(0, getRowCount()), values, getRowCount()); }
+    public Readings toReadings(double[] values) {
+        return new Readings(readKeys(0, getRowCount()), values, getRowCount());
+    }
 
- /** Requires at least one row, distinct keys and finite values, the last of which is {@code lastValue}. */
+    /** Requires at least one row, distinct keys and finite values, the last of which is {@code lastValue}. */
     public ReadingStatistics describeReadings(double lastValue) {
         int rowCount = getRowCount();
         long minimumStep = rowCount > firstKeys.length ? step : Long.MAX_VALUE;

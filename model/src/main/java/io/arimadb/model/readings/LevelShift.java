@@ -21,21 +21,23 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
 
     private static final double MIN_JUMP_IN_DEVIATIONS = 4;
     private static final int LASTING_BLOCK_COUNT = 3;
-private static final int SAMPLED_STEP_COUNT = 256;
+    private static final int SAMPLED_STEP_COUNT = 256;
 
     /** In a smoother series, a false detection inside a gap would add a residual of hundreds of standard deviations. */
     private static final double MAX_DEVIATION_IN_STEPS = 30;
 
     /** Returns the largest level shift, if there is one. */
- static Optional<LevelShift> find(GappedRows rows, int maxGapLength) {
-   int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
-   double[] means = new double[rows.rowCount() / BLOCK_LENGTH];
-   if (means.length < MIN_DIFFERENCE_COUNT * distance) { return Optional.empty(); }
-   for (int block = 0; block < means.length; block++) {
-     int start = rows.offset() + block * BLOCK_LENGTH;
-     means[block] = WindowSums.sumRange(rows.lines(), start, start + BLOCK_LENGTH) / BLOCK_LENGTH;
-   }
-   int first = 0;
+    static Optional<LevelShift> find(GappedRows rows, int maxGapLength) {
+        int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
+        double[] means = new double[rows.rowCount() / BLOCK_LENGTH];
+        if (means.length < MIN_DIFFERENCE_COUNT * distance) {
+            return Optional.empty();
+        }
+        for (int block = 0; block < means.length; block++) {
+            int start = rows.offset() + block * BLOCK_LENGTH;
+            means[block] = WindowSums.sumRange(rows.lines(), start, start + BLOCK_LENGTH) / BLOCK_LENGTH;
+        }
+        int first = 0;
         double jump = 0;
         for (int block = 0; block + distance < means.length; block++) {
             if (Math.abs(means[block + distance] - means[block]) > Math.abs(jump)) {
@@ -45,7 +47,9 @@ private static final int SAMPLED_STEP_COUNT = 256;
         }
         double deviation = computeOtherDeviation(means, first, distance);
         return Math.abs(jump) > MIN_JUMP_IN_DEVIATIONS * deviation && isLasting(means, first, distance, jump)
-   ? locateStep(rows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump, deviation) : Optional.empty(); }
+                ? locateStep(rows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump, deviation)
+                : Optional.empty();
+    }
 
     /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */
     private static double computeOtherDeviation(double[] means, int first, int distance) {

@@ -61,9 +61,11 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     /** Returns whether successive grid times are always {@code step} keys apart. */
- boolean isEquallySpaced() { return kind == Kind.FIXED && zoneId.isEmpty(); }
+    boolean isEquallySpaced() {
+        return kind == Kind.FIXED && zoneId.isEmpty();
+    }
 
- /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
+    /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
     public long getKeyAfter(long key, long stepCount) {
         try {
             long linearKey = Math.addExact(key, Math.multiplyExact(getNominalStep(), stepCount));

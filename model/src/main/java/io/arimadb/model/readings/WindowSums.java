@@ -1,9 +1,9 @@
 package io.arimadb.model.readings;
 
-import jdk.incubator.vector.DoubleVector;
-
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
+
+import jdk.incubator.vector.DoubleVector;
 
 /** The scans of a window's values. No vector operation crosses lanes, so the bits do not depend on the hardware's vector width. */
 final class WindowSums {

@@ -1,8 +1,5 @@
 package io.arimadb.model.series;
 
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorSpecies;
-
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.common.BudgetedCache;
@@ -12,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The immutable values of one chunk, interleaved for the vector kernel. Thread-safe; the caller owns the memory.
@@ -24,9 +23,11 @@ public final class ChunkValues {
     public static final int LANE_COUNT = 8;
 
     /** The widest vector that divides the lanes. */
- public static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() <= LANE_COUNT ? DoubleVector.SPECIES_PREFERRED : DoubleVector.SPECIES_512;
+    public static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() <= LANE_COUNT
+            ? DoubleVector.SPECIES_PREFERRED
+            : DoubleVector.SPECIES_512;
 
- private static final int TILE_LENGTH = 256;
+    private static final int TILE_LENGTH = 256;
 
     private final MemorySegment segment;
     private final int rowCount;
@@ -90,11 +91,12 @@ public final class ChunkValues {
     /** Returns {@code count} values in row order, starting at row {@code firstIndex} of this chunk. */
     public double[] readValues(int firstIndex, int count) {
         Objects.checkFromIndexSize(firstIndex, count, rowCount);
- return readValues(firstIndex, count, new double[count]); }
+        return readValues(firstIndex, count, new double[count]);
+    }
 
- /** As {@link #readValues(int, int)}, into the start of {@code values}, which it returns. */
- public double[] readValues(int firstIndex, int count, double[] values) {
- Objects.checkFromIndexSize(firstIndex, count, rowCount);
+    /** As {@link #readValues(int, int)}, into the start of {@code values}, which it returns. */
+    public double[] readValues(int firstIndex, int count, double[] values) {
+        Objects.checkFromIndexSize(firstIndex, count, rowCount);
         int laneLength = getLaneLength();
         int interleavedCount = Math.clamp((long) laneLength * LANE_COUNT - firstIndex, 0, count);
         if (interleavedCount > 0) {

@@ -177,7 +177,9 @@ class GapSamplerTest {
         double[] values = Process.WHITE_NOISE.generateValues(4096, 1);
         Arrays.fill(values, start, start + length, 1e4);
 
-        assertThat(LevelShift.find(new GappedRows(values, 0, values.length, new int[] {77}, new long[1]), 1).isPresent()).isEqualTo(isShift);
+        assertThat(LevelShift.find(new GappedRows(values, 0, values.length, new int[] {77}, new long[1]), 1)
+                        .isPresent())
+                .isEqualTo(isShift);
     }
 
     @Test

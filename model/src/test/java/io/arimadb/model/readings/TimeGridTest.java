@@ -245,7 +245,10 @@ class TimeGridTest {
                         grid, start == 0 ? null : keys[start - 1], end == keys.length ? null : keys[end]);
                 Readings rows =
                         new Readings(Arrays.copyOfRange(keys, start, end), new double[end - start], end - start);
-                merged = merged.append(part.describeRows(KeyRuns.of(rows), row -> rows.values()[row], GapFill.BRIDGE), grid, GapFill.BRIDGE);
+                merged = merged.append(
+                        part.describeRows(KeyRuns.of(rows), row -> rows.values()[row], GapFill.BRIDGE),
+                        grid,
+                        GapFill.BRIDGE);
                 Readings kept = part.selectReadings(rows);
                 Arrays.stream(kept.keys(), 0, kept.count()).forEach(keptKeys);
             }
@@ -253,7 +256,8 @@ class TimeGridTest {
             Readings kept = whole.selectReadings(rows);
             long[] expectedKeys = Arrays.copyOf(kept.keys(), kept.count());
 
-            assertThat(merged).isEqualTo(whole.describeRows(KeyRuns.of(rows), row -> rows.values()[row], GapFill.BRIDGE));
+            assertThat(merged)
+                    .isEqualTo(whole.describeRows(KeyRuns.of(rows), row -> rows.values()[row], GapFill.BRIDGE));
             assertThat(keptKeys.build().toArray()).isEqualTo(expectedKeys);
             assertThat(Arrays.stream(expectedKeys).map(grid::getIndex).toArray())
                     .doesNotHaveDuplicates();

@@ -31,8 +31,6 @@ public final class LongCodec {
         }
     }
 
-    
-
     /** Decodes the output of one {@link #encode} call with the same {@code count}. */
     public void decode(ByteReader input, long[] values, int offset, int count) {
         for (int start = 0; start < count; start += FRAME_SIZE) {

@@ -1,11 +1,10 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.model.readings.KeyRuns;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BuildChunksRequest;
@@ -131,10 +130,13 @@ final class ChunkBuilder {
         });
         sorter.addPairs(laterPairs);
         boolean isFull = sorter.fillSlots();
- if (sorter.hasAllPairsInSlots()) {
-   GridSorter.Slots grid = sorter.getSlots();
-   KeyRuns keys = isFull ? KeyRuns.createProgression(grid.firstKey(), grid.keyStep(), grid.count()) : KeyRuns.compactSlots(grid.firstKey(), grid.keyStep(), grid.values(), grid.count());
-   store.addChunk(chunk.getId(), keys, grid.values()); } else {
+        if (sorter.hasAllPairsInSlots()) {
+            GridSorter.Slots grid = sorter.getSlots();
+            KeyRuns keys = isFull
+                    ? KeyRuns.createProgression(grid.firstKey(), grid.keyStep(), grid.count())
+                    : KeyRuns.compactSlots(grid.firstKey(), grid.keyStep(), grid.values(), grid.count());
+            store.addChunk(chunk.getId(), keys, grid.values());
+        } else {
             KeyValueBuffer pairs = sorter.mergePairs();
             store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
         }

@@ -1,17 +1,9 @@
 package io.arimadb.worker.chunk;
 
-import java.util.Arrays;
-import io.arimadb.model.readings.KeyRuns;
-
-import com.google.common.primitives.Ints;
 import io.arimadb.model.readings.BreakShift;
 import io.arimadb.model.readings.Defect;
-import io.arimadb.model.readings.GapFill;
-import io.arimadb.model.readings.GapSampler;
 import io.arimadb.model.readings.GridSelection;
-import io.arimadb.model.readings.Occurrences;
-import io.arimadb.model.readings.OnDuplicate;
-import io.arimadb.model.readings.Reading;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkValues;
@@ -21,13 +13,12 @@ import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.DefectQuery;
 import io.arimadb.rpc.proto.GridPlacement;
 import io.arimadb.rpc.proto.KeyRangeMessage;
-import io.arimadb.rpc.proto.RowSelection;
-
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.LongCodec;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.List;
 
 /** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed {@link KeyRuns}. */
@@ -36,13 +27,13 @@ final class ChunkContents implements AutoCloseable {
     private final MemorySegment memory;
     private final ChunkValues values;
     private final ChunkDescription description;
- private final long keyStep;
- private final int runCount;
+    private final long keyStep;
+    private final int runCount;
 
- private ChunkContents(MemoryPool pool, long byteSize, KeyRuns keys, ChunkDescription description) {
- int rowCount = keys.getRowCount();
- this.keyStep = keys.step();
- this.runCount = keys.firstKeys().length;
+    private ChunkContents(MemoryPool pool, long byteSize, KeyRuns keys, ChunkDescription description) {
+        int rowCount = keys.getRowCount();
+        this.keyStep = keys.step();
+        this.runCount = keys.firstKeys().length;
         this.allocation = pool.allocate(byteSize);
         this.memory = allocation.memory();
         this.values = ChunkValues.wrap(memory.asSlice(0, ChunkValues.getByteSize(rowCount)), rowCount);
@@ -50,17 +41,18 @@ final class ChunkContents implements AutoCloseable {
     }
 
     static ChunkContents fromReadings(MemoryPool pool, Readings readings, ReadingStatistics statistics) {
-        return create(pool, KeyRuns.of(readings), readings.values(), statistics); }
+        return create(pool, KeyRuns.of(readings), readings.values(), statistics);
+    }
 
- static ChunkContents create(MemoryPool pool, KeyRuns keys, double[] values, ReadingStatistics statistics) {
-  long[] runFields = Arrays.copyOf(keys.firstKeys(), keys.firstKeys().length);
-  ByteWriter packedKeys = new ByteWriter();
-  LongCodec codec = new LongCodec();
-  codec.encode(runFields, 0, runFields.length, packedKeys);
-  Arrays.setAll(runFields, run -> keys.firstRows()[run + 1]);
-  codec.encode(runFields, 0, runFields.length, packedKeys);
-  int rowCount = keys.getRowCount();
-  long keyOffset = ChunkValues.getByteSize(rowCount);
+    static ChunkContents create(MemoryPool pool, KeyRuns keys, double[] values, ReadingStatistics statistics) {
+        long[] runFields = Arrays.copyOf(keys.firstKeys(), keys.firstKeys().length);
+        ByteWriter packedKeys = new ByteWriter();
+        LongCodec codec = new LongCodec();
+        codec.encode(runFields, 0, runFields.length, packedKeys);
+        Arrays.setAll(runFields, run -> keys.firstRows()[run + 1]);
+        codec.encode(runFields, 0, runFields.length, packedKeys);
+        int rowCount = keys.getRowCount();
+        long keyOffset = ChunkValues.getByteSize(rowCount);
         ChunkContents contents =
                 new ChunkContents(pool, keyOffset + packedKeys.size(), keys, ChunkMessages.toMessage(statistics));
         ChunkValues.write(values, rowCount, contents.values.getSegment());
@@ -70,7 +62,9 @@ final class ChunkContents implements AutoCloseable {
     }
 
     List<Integer> findBreakEnds(GridPlacement placement) {
- return BreakShift.findBreakEnds(decodeKeys(), GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement)); }
+        return BreakShift.findBreakEnds(
+                decodeKeys(), GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement));
+    }
 
     List<Defect> listDefects(DefectQuery query) {
         if (query.hasDuplicates()) {
@@ -94,21 +88,25 @@ final class ChunkContents implements AutoCloseable {
     }
 
     Readings toReadings() {
-        return decodeKeys().toReadings(values.readValues(0, values.getRowCount())); }
+        return decodeKeys().toReadings(values.readValues(0, values.getRowCount()));
+    }
 
- long[] decodeAllKeys() { return decodeKeys().readKeys(0, values.getRowCount()); }
+    long[] decodeAllKeys() {
+        return decodeKeys().readKeys(0, values.getRowCount());
+    }
 
- KeyRuns decodeKeys() {
-  ByteReader packedKeys = new ByteReader(memory.asSlice(ChunkValues.getByteSize(values.getRowCount())).toArray(ValueLayout.JAVA_BYTE));
-  LongCodec codec = new LongCodec();
-  long[] firstKeys = new long[runCount];
-  codec.decode(packedKeys, firstKeys, 0, runCount);
-  long[] firstRows = new long[runCount + 1];
-  codec.decode(packedKeys, firstRows, 1, runCount);
-  int[] rows = new int[firstRows.length];
-  Arrays.setAll(rows, run -> (int) firstRows[run]);
-  return new KeyRuns(keyStep, firstKeys, rows);
- }
+    KeyRuns decodeKeys() {
+        ByteReader packedKeys = new ByteReader(
+                memory.asSlice(ChunkValues.getByteSize(values.getRowCount())).toArray(ValueLayout.JAVA_BYTE));
+        LongCodec codec = new LongCodec();
+        long[] firstKeys = new long[runCount];
+        codec.decode(packedKeys, firstKeys, 0, runCount);
+        long[] firstRows = new long[runCount + 1];
+        codec.decode(packedKeys, firstRows, 1, runCount);
+        int[] rows = new int[firstRows.length];
+        Arrays.setAll(rows, run -> (int) firstRows[run]);
+        return new KeyRuns(keyStep, firstKeys, rows);
+    }
 
     @Override
     public void close() {

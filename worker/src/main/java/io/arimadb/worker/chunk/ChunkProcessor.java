@@ -195,7 +195,10 @@ final class ChunkProcessor {
                         .readValues(
                                 item.getRead().getFirstIndex(), item.getRead().getCount())));
             } else if (item.hasReadKeys()) {
-                result.addAllKeys(Longs.asList(chunk.decodeKeys().readKeys(item.getReadKeys().getFirstIndex(), item.getReadKeys().getCount())));
+                result.addAllKeys(Longs.asList(chunk.decodeKeys()
+                        .readKeys(
+                                item.getReadKeys().getFirstIndex(),
+                                item.getReadKeys().getCount())));
             } else if (item.hasFindBreaks()) {
                 result.addAllBreakEnds(chunk.findBreakEnds(item.getFindBreaks()));
             } else if (item.hasListDefects()) {
@@ -203,7 +206,10 @@ final class ChunkProcessor {
                         .forEach(defect -> result.addDefects(GridMessages.toMessage(defect)));
             } else if (item.hasScanGrid()) {
                 result.setGridStatistics(GridMessages.toMessage(GridMessages.toSelection(item.getScanGrid())
-                        .describeRows(chunk.decodeKeys(), row -> chunk.getValues().readValues(row, 1)[0], GridMessages.toFill(item.getScanGrid()))));
+                        .describeRows(
+                                chunk.decodeKeys(),
+                                row -> chunk.getValues().readValues(row, 1)[0],
+                                GridMessages.toFill(item.getScanGrid()))));
             } else {
                 result.setDescription(chunk.getDescription());
             }
@@ -214,10 +220,11 @@ final class ChunkProcessor {
     private <T> Optional<T> runTasks(int position, ChunkChain chain, BiFunction<ChunkContents, MergeNode, T> finisher) {
         ChunkItem item = request.getItems(position);
         long firstRowIndex = item.getPass().getFirstRowIndex();
-        return readHistory(position)
-                .flatMap(history -> store.readChunk(
-                        item.getView(),
-                        chunk -> finisher.apply(
+        // The chunk comes first, so that threads derive their own views before they wait for their predecessors'.
+        return store.readChunk(
+                item.getView(),
+                chunk -> readHistory(position)
+                        .map(history -> finisher.apply(
                                 chunk,
                                 new MergeNode(
                                         item.getIndex(),
@@ -227,7 +234,8 @@ final class ChunkProcessor {
                                         chain.executeNext(
                                                 item.getIndex(),
                                                 chunk.getValues().withCache(statistics, item.getView()),
-                                                createInputs(item.getPass(), history))))));
+                                                createInputs(item.getPass(), history)))))
+                        .orElse(null));
     }
 
     private List<TaskInput> createInputs(PassInput pass, double[] history) {
@@ -278,7 +286,8 @@ final class ChunkProcessor {
                         position,
                         new ChunkChain(),
                         (chunk, node) -> toBatches(
-                                keyType, chunk.decodeAllKeys(),
+                                keyType,
+                                chunk.decodeAllKeys(),
                                 node.results().getFirst().chunkOutputs().getFirst())));
         return outputs.map(batches -> {
             ChunkItemResult.Builder result = ChunkItemResult.newBuilder().setIndex(item.getIndex());

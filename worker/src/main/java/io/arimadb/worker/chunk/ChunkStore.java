@@ -1,16 +1,15 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.model.readings.KeyRuns;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Striped;
 import io.arimadb.common.GuardedTask;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -39,12 +39,15 @@ public final class ChunkStore implements AutoCloseable {
 
     private static final double MAX_SPARE_FILL_FRACTION = 0.95;
 
+    private static final int DERIVATION_LOCK_COUNT = 1 << 16;
+
     private final long budgetBytes;
     private final MemoryPool pool;
     /** In order of eviction. */
     private final SequencedMap<ChunkView, Entry> entries = new LinkedHashMap<>();
 
     private final Map<ChunkView, Pin> pins = new HashMap<>();
+    private final Striped<Lock> derivationLocks = Striped.lazyWeakLock(DERIVATION_LOCK_COUNT);
     private long pinnedBytes;
     private volatile long usedBytes;
     private volatile long lastUseNanos = System.nanoTime();
@@ -123,7 +126,10 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     /** Requires distinct keys and finite values. */
- void addChunk(ChunkId id, KeyRuns keys, double[] values) { addEntry(toWholeView(id), ChunkContents.create(pool, keys, values, keys.describeReadings(values[keys.getRowCount() - 1])));
+    void addChunk(ChunkId id, KeyRuns keys, double[] values) {
+        addEntry(
+                toWholeView(id),
+                ChunkContents.create(pool, keys, values, keys.describeReadings(values[keys.getRowCount() - 1])));
     }
 
     /**
@@ -198,9 +204,7 @@ public final class ChunkStore implements AutoCloseable {
     <T> Optional<T> readChunk(ChunkView view, Function<ChunkContents, T> reader) {
         Entry entry = acquireEntry(view);
         if (entry == null && view.hasSelection()) {
-            entry = readChunk(toWholeView(view.getId()), whole -> ChunkViews.deriveView(pool, whole, view.getSelection()))
-                    .map(derived -> addAndAcquireEntry(view, derived))
-                    .orElse(null);
+            entry = deriveEntry(view);
         }
         if (entry == null) {
             return Optional.empty();
@@ -231,6 +235,24 @@ public final class ChunkStore implements AutoCloseable {
     public void close() {
         removeEntries(_ -> true, 0);
         pool.close();
+    }
+
+    /** A thread that reads the next chunk's history waits for a running derivation instead of repeating it. */
+    private @Nullable Entry deriveEntry(ChunkView view) {
+        Lock lock = derivationLocks.get(view);
+        lock.lock();
+        try {
+            Entry entry = acquireEntry(view);
+            return entry != null
+                    ? entry
+                    : readChunk(
+                                    toWholeView(view.getId()),
+                                    whole -> ChunkViews.deriveView(pool, whole, view.getSelection()))
+                            .map(derived -> addAndAcquireEntry(view, derived))
+                            .orElse(null);
+        } finally {
+            lock.unlock();
+        }
     }
 
     private synchronized void addEntry(ChunkView view, ChunkContents contents) {

@@ -1,19 +1,19 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.rpc.chunk.GridMessages;
-import io.arimadb.model.readings.OnDuplicate;
-import io.arimadb.model.readings.ReadingStatistics;
-import io.arimadb.model.readings.Readings;
-import java.util.function.Consumer;
-import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GapLayout;
-import io.arimadb.model.readings.Reading;
-import io.arimadb.rpc.proto.RowSelection;
-import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.Reading;
+import io.arimadb.model.readings.ReadingStatistics;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.DrawInputs;
+import io.arimadb.rpc.proto.RowSelection;
+import java.util.function.Consumer;
 
 /** Derives the rows that a fit sees of a whole chunk. They depend on nothing but it and the {@link RowSelection}. */
 final class ChunkViews {
@@ -28,21 +28,40 @@ final class ChunkViews {
         if (isSelected && options.hasPlacement()) {
             KeyRuns keys = whole.decodeKeys();
             if (GridMessages.toSelection(options.getPlacement()).keepsAllRows(keys)) {
-                return fillGaps(pool, keys, values -> whole.getValues().readValues(0, keys.getRowCount(), values), statistics, options);
+                return fillGaps(
+                        pool,
+                        keys,
+                        values -> whole.getValues().readValues(0, keys.getRowCount(), values),
+                        statistics,
+                        options);
             }
         }
         Readings.Selection selection = isSelected
                 ? new Readings.Selection(whole.toReadings(), statistics)
-                : whole.toReadings().select(options.getRange().getFirstKey(), options.getRange().getLastKey(), OnDuplicate.valueOf(options.getOnDuplicate()));
+                : whole.toReadings()
+                        .select(
+                                options.getRange().getFirstKey(),
+                                options.getRange().getLastKey(),
+                                OnDuplicate.valueOf(options.getOnDuplicate()));
         if (!options.hasPlacement()) {
             return ChunkContents.fromReadings(pool, selection.readings(), selection.statistics());
         }
         Readings kept = GridMessages.toSelection(options.getPlacement()).selectReadings(selection.readings());
-        return fillGaps(pool, KeyRuns.of(kept), values -> System.arraycopy(kept.values(), 0, values, 0, kept.count()), selection.statistics(), options);
+        return fillGaps(
+                pool,
+                KeyRuns.of(kept),
+                values -> System.arraycopy(kept.values(), 0, values, 0, kept.count()),
+                selection.statistics(),
+                options);
     }
 
     /** {@code valueReader} writes the values at {@code keys} to the start of an array. */
-    private static ChunkContents fillGaps(MemoryPool pool, KeyRuns keys, Consumer<double[]> valueReader, ReadingStatistics statistics, RowSelection options) {
+    private static ChunkContents fillGaps(
+            MemoryPool pool,
+            KeyRuns keys,
+            Consumer<double[]> valueReader,
+            ReadingStatistics statistics,
+            RowSelection options) {
         TimeGrid grid = GridMessages.toGrid(options.getPlacement().getGrid());
         GapFill fill = GridMessages.toFill(options.getPlacement());
         Reading previous = options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null;
@@ -51,7 +70,13 @@ final class ChunkViews {
         valueReader.accept(values);
         if (options.hasDrawInputs()) {
             DrawInputs inputs = options.getDrawInputs();
-            new GapSampler(grid, fill).fillChunk(layout, values, GridMessages.toShifts(inputs), ChunkMessages.decodeDoubles(inputs.getEdgeValues()), inputs.getEndsSection());
+            new GapSampler(grid, fill)
+                    .fillChunk(
+                            layout,
+                            values,
+                            GridMessages.toShifts(inputs),
+                            ChunkMessages.decodeDoubles(inputs.getEdgeValues()),
+                            inputs.getEndsSection());
         } else {
             layout.insertRows(values);
         }

@@ -12,20 +12,23 @@ record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, Byte
     private static final Map<Thread, Scratch> BY_THREAD = new ConcurrentHashMap<>();
 
     static final class ValueBuffer {
- private double[] values = {};
+        private double[] values = {};
 
- /** Returns an array of at least {@code length} arbitrary values. */
- double[] getArray(int length) {
-   if (values.length < length) { values = new double[length + length / 64]; }
-   return values;
- }
-}
+        /** Returns an array of at least {@code length} arbitrary values. */
+        double[] getArray(int length) {
+            if (values.length < length) {
+                values = new double[length + length / 64];
+            }
+            return values;
+        }
+    }
 
-/** Returns the calling thread's buffers, with an empty {@code output}. */
+    /** Returns the calling thread's buffers, with an empty {@code output}. */
     static Scratch acquire() {
         Scratch scratch = BY_THREAD.computeIfAbsent(
                 Thread.currentThread(),
-                _ -> new Scratch(new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter(), new ValueBuffer()));
+                _ -> new Scratch(
+                        new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter(), new ValueBuffer()));
         scratch.output.clear();
         return scratch;
     }
