@@ -40,7 +40,7 @@ class StatePredictionTest {
                 createCase("(1,2,1)", GRADIENT, 0.7, -0.997),
                 createCase("(5,1,2)", GRADIENT, 0.5, -0.2, 0.1, 0.1, -0.1, -ROOT - 0.98, ROOT * 0.98),
                 createCase("(2,3,2)", HESSIAN, 0.5, 0.1, -ROOT + 0.6, -ROOT * 0.6),
-                createCase("(1,1,2)", GRADIENT, 0.5, -2 * 0.9995 * Math.cos(1e-4), 0.9995 * 0.9995));
+                createCase("(1,1,2)", GRADIENT, 0.5, -0.9999 - 0.995, 0.9999 * 0.995));
     }
 
     /** The level of 1e9 would leave an error in the states if the rows before the series counted as zero. */
