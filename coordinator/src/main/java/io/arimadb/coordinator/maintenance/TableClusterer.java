@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import com.google.common.base.Stopwatch;
+
 import com.google.common.collect.Multimaps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -100,8 +102,10 @@ record TableClusterer(
                 .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
         RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignRanges(table, planner));
         Runnable untrackAction = sortedRanges.trackProgress(table.id(), job::getSortedCount);
-        try {
-            context.getScheduler().runJob(job, RETRY_POLICY);
+        Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
+try {
+context.getScheduler().runJob(job, RETRY_POLICY);
+LOGGER.info("Sorted {} ranges of table {} in {}", job.getTaskCount(), table, stopwatch);
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             LOGGER.info("Cannot sort all ranges of table {} now: {}", table, e.getMessage());
