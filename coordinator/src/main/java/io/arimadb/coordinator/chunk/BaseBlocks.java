@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.chunk;
 
+import io.arimadb.storage.KeyRangeSet;
+import com.google.common.collect.Lists;
+
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.KeyRange;
@@ -11,7 +14,13 @@ import java.util.function.BinaryOperator;
 
 /** A key range's <i>base block</i> is the largest block that lies within it. In a clustered table, it has most of its rows. */
 public final class BaseBlocks {
-    private BaseBlocks() {}
+    /** A full block of consecutive rows overlaps three ranges at most, unless a gap in its keys has made smaller ones. */
+private static final int MAX_RANGES_PER_MAIN_BLOCK = 4;
+
+/** A little under half, since the rows of a block need not be evenly spaced. */
+private static final double MIN_MAIN_ROW_FRACTION = 0.4;
+
+private BaseBlocks() {}
 
     /** Returns the base blocks of those of the sorted, disjoint {@code ranges} that have one. */
     public static Map<KeyRange, BlockEntry> findBaseBlocks(TableSnapshot table, List<KeyRange> ranges) {
@@ -24,5 +33,33 @@ public final class BaseBlocks {
             }
         }
         return baseBlocks;
+    }
+
+    /**
+     * Returns the <i>main blocks</i> of those of the sorted, disjoint {@code intervals} that have one: a block of a load in
+     * time order that appears to hold most of the interval's rows, and may extend beyond it.
+     */
+    public static Map<KeyRange, BlockEntry> findMainBlocks(TableSnapshot table, List<CountedInterval> intervals) {
+        List<KeyRange> ranges = Lists.transform(intervals, CountedInterval::range);
+        Map<KeyRange, BlockEntry> mainBlocks = new HashMap<>();
+        for (BlockEntry block : table.getBlocks()) {
+            int startIndex = KeyRange.findStartIndex(ranges, block.keyRange());
+            int endIndex = KeyRange.findEndIndex(ranges, block.keyRange());
+            if (endIndex - startIndex > MAX_RANGES_PER_MAIN_BLOCK) {
+                continue;
+            }
+            for (CountedInterval interval : intervals.subList(startIndex, endIndex)) {
+                KeyRange range = interval.range();
+                if (estimateRowCount(block, range) >= MIN_MAIN_ROW_FRACTION * interval.rowCount()
+                        && table.canHaveRows(block, KeyRangeSet.of(range))) {
+                    mainBlocks.merge(range, block, BinaryOperator.maxBy(Comparator.comparingDouble(entry -> estimateRowCount(entry, range))));
+                }
+            }
+        }
+        return mainBlocks;
+    }
+
+    private static double estimateRowCount(BlockEntry block, KeyRange range) {
+        return block.rowCount() * block.keyRange().intersect(range).orElseThrow().countKeys() / block.keyRange().countKeys();
     }
 }

@@ -1,5 +1,9 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import com.google.common.collect.Lists;
+
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -19,14 +23,13 @@ public record BlockLayout(TableSnapshot table, Function<BlockId, List<Integer>> 
         return new BlockLayout(table, state::getReplicas);
     }
 
-    /** Returns the replicas of the {@linkplain BaseBlocks base block} of each chunk that is clustered. */
+    /** Returns, for each chunk that is clustered or was loaded in time order, the replicas of its {@linkplain BaseBlocks base or main block}. */
     Map<Chunk, List<Integer>> findReplicas(Collection<Chunk> chunks) {
-        Map<KeyRange, BlockEntry> baseBlocks = BaseBlocks.findBaseBlocks(
-                table,
-                chunks.stream()
-                        .map(chunk -> chunk.interval)
-                        .sorted(Comparator.comparingLong(KeyRange::firstKey))
-                        .toList());
+        List<CountedInterval> intervals = chunks.stream()
+ .map(chunk -> new CountedInterval(chunk.interval, chunk.storedRowCount))
+ .sorted(Comparator.comparingLong(interval -> interval.range().firstKey())).toList();
+Map<KeyRange, BlockEntry> baseBlocks = BaseBlocks.findBaseBlocks(table, Lists.transform(intervals, CountedInterval::range));
+Supplier<Map<KeyRange, BlockEntry>> mainBlocks = Suppliers.memoize(() -> BaseBlocks.findMainBlocks(table, intervals));
         // The chunk of a wide table has several blocks, which are mostly on the same workers.
         long wideBlockRows = BlockEncoder.TARGET_BYTE_SIZE
                 / Long.BYTES
@@ -35,8 +38,10 @@ public record BlockLayout(TableSnapshot table, Function<BlockId, List<Integer>> 
         Map<Chunk, List<Integer>> replicas = new HashMap<>();
         for (Chunk chunk : chunks) {
             BlockEntry base = baseBlocks.get(chunk.interval);
-            if (base != null && 2 * base.rowCount() >= Math.min(chunk.storedRowCount, wideBlockRows)) {
-                replicas.put(chunk, replicaFinder.apply(base.id()));
+            boolean isClustered = base != null && 2 * base.rowCount() >= Math.min(chunk.storedRowCount, wideBlockRows);
+BlockEntry block = isClustered ? base : mainBlocks.get().get(chunk.interval);
+if (block != null) {
+replicas.put(chunk, replicaFinder.apply(block.id()));
             }
         }
         return replicas;

@@ -47,7 +47,10 @@ final class TableCompactor implements AutoCloseable {
     /** A search waits this long for the table's clustering to start, as a merge may have to end first. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
 
-    private final MaintenanceContext context;
+    /** The clustering of a load in time order, which no search needs, waits this long for the running searches. */
+static final Duration MAX_YIELD = Duration.ofMinutes(1);
+
+private final MaintenanceContext context;
     private final long epoch;
     private final TableClusterer clusterer;
     private final BlockMerger merger;
@@ -58,6 +61,8 @@ final class TableCompactor implements AutoCloseable {
     private final Set<Long> failedPlans;
     private final Set<Long> failedMerges;
     private final LoadTracker loads;
+/** By table id, when its clustering began to wait for searches. */
+private final Map<Long, Long> yieldStartNanos;
     private final Map<Long, Run> runsByTableId = new LinkedHashMap<>();
     private boolean isClosed;
 
@@ -87,7 +92,8 @@ final class TableCompactor implements AutoCloseable {
         merger = new BlockMerger(context, clusterer.placement());
         loads = new LoadTracker(context.ticker());
 
-        failedClusterings = createExpiringSet();
+        yieldStartNanos = createExpiringMap();
+failedClusterings = createExpiringSet();
         failedPlans = createExpiringSet();
         failedMerges = createExpiringSet();
     }
@@ -131,8 +137,13 @@ final class TableCompactor implements AutoCloseable {
 
     /** Runs one compaction of the table if it needs one, and returns whether that succeeded. */
     boolean compactTable(TableSnapshot table) {
-        return compactTable(table, new Run(), true);
-    }
+        return compactTable(table, true);
+}
+
+/** As {@link #compactTable(TableSnapshot)}. Unless {@code isRequested}, clustering waits for loads and searches. */
+boolean compactTable(TableSnapshot table, boolean isRequested) {
+return compactTable(table, new Run(), isRequested);
+}
 
     private boolean compactTable(TableSnapshot table, Run run, boolean isRequested) {
         CatalogState state = context.catalog().getLocalState();
@@ -151,8 +162,10 @@ final class TableCompactor implements AutoCloseable {
                         .flatMap(Function.identity());
         boolean needsClustering =
                 planner.filter(present -> !present.chooseRanges().isEmpty()).isPresent();
-        if (planner.isPresent()
-                && !failedClusterings.contains(table.id())
+        if (needsClustering && !isRequested && yieldsToSearches(table, planner.orElseThrow())) {
+return false;
+}
+if (planner.isPresent() && !failedClusterings.contains(table.id())
                 && !clusterer.assignRanges(table, planner.get()).isEmpty()) {
             run.clusteringStart.set(true);
             return runCompaction(
@@ -192,7 +205,16 @@ final class TableCompactor implements AutoCloseable {
                                 merges.chooseGroups(base, block -> merger.isReadable(base, block))));
     }
 
-    /** Cancels the running compactions. */
+    private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner) {
+ if (!clusterer.sortedRanges().hasOpenSeries() || !planner.isLoadedInOrder()) {
+   return false;
+ }
+ long nowNanos = context.ticker().read();
+ // Each round writes the entry again, which keeps it from expiring.
+ return nowNanos - yieldStartNanos.merge(table.id(), nowNanos, Math::min) < MAX_YIELD.toNanos();
+}
+
+/** Cancels the running compactions. */
     @Override
     public synchronized void close() {
         isClosed = true;
@@ -278,11 +300,11 @@ final class TableCompactor implements AutoCloseable {
         return context.catalog().getLocalState().findTable(name).filter(table -> table.id() == id);
     }
 
-    private Set<Long> createExpiringSet() {
-        return Collections.newSetFromMap(CacheBuilder.newBuilder()
-                .ticker(context.ticker())
-                .expireAfterWrite(RETRY_DELAY)
-                .<Long, Boolean>build()
-                .asMap());
-    }
+private Set<Long> createExpiringSet() {
+ return Collections.newSetFromMap(createExpiringMap());
+}
+
+private <V> Map<Long, V> createExpiringMap() {
+ return CacheBuilder.newBuilder().ticker(context.ticker()).expireAfterWrite(RETRY_DELAY).<Long, V>build().asMap();
+}
 }

@@ -1,5 +1,9 @@
 package io.arimadb.coordinator.maintenance;
 
+import java.time.Duration;
+import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.chunk.BaseBlocks;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,7 +231,39 @@ class ClusteringTest extends MaintenanceTestBase {
         assertThat(BlockMessages.fromMessage(messages.getFirst())).isEqualTo(table.tombstones());
     }
 
-    private long beginCompaction() {
+    @Test
+void clusteringOfAnOrderedLoadYieldsToSearchesForAMinute() throws IOException {
+ startCluster(2, 1, CHUNK_ROWS);
+ LongStream.range(0, 8).forEach(index -> insertKeys(index * 2000, index * 2000 + 1999));
+ TableSnapshot loaded = getTable();
+ clusterer.sortedRanges().openSeries();
+
+ for (int second = 0; second < TableCompactor.MAX_YIELD.toSeconds(); second++) {
+   assertThat(compactor.compactTable(loaded, false)).isFalse();
+   advanceClock(Duration.ofSeconds(1));
+ }
+ advanceClock(LoadTracker.QUIET_PERIOD);
+
+ assertThat(compactor.compactTable(loaded, false)).isTrue();
+ assertKeys(LongStream.range(0, 16_000).boxed().toList());
+}
+
+@Test
+void onlyAnOrderedLoadHasMainBlocks() throws IOException {
+ startCluster(2, 1, CHUNK_ROWS);
+ List<CountedInterval> intervals = LongStream.range(0, 16)
+   .mapToObj(index -> new CountedInterval(new KeyRange(index * CHUNK_ROWS, (index + 1) * CHUNK_ROWS - 1), CHUNK_ROWS)).toList();
+ insertShuffledKeys();
+ assertThat(BaseBlocks.findMainBlocks(getTable(), intervals)).isEmpty();
+
+ commit(transaction -> transaction.truncateTable(TABLE));
+ LongStream.range(0, 16).forEach(index -> insertKeys(index * 1100, index * 1100 + 1099));
+
+ assertThat(BaseBlocks.findMainBlocks(getTable(), intervals)).hasSize(16)
+   .allSatisfy((range, block) -> assertThat(block.keyRange().intersect(range).orElseThrow().countKeys()).isGreaterThanOrEqualTo(CHUNK_ROWS / 2));
+}
+
+private long beginCompaction() {
         return LoggedTransactions.begin(
                 cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
     }
