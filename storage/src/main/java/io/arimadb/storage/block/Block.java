@@ -1,5 +1,7 @@
 package io.arimadb.storage.block;
 
+import java.util.Arrays;
+
 import static io.arimadb.storage.codec.PageCodec.PADDING_BYTES;
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -68,7 +70,7 @@ public final class Block {
     }
 
     public int getRowCount() {
-        return header.rowCount();
+        return header.getRowCount();
     }
 
     public int getByteCount() {
@@ -128,9 +130,19 @@ public final class Block {
         return header.pageFirstKeys();
     }
 
-    int getPageRowCount(int pageIndex) {
-        return Math.min(PAGE_ROW_COUNT, getRowCount() - pageIndex * PAGE_ROW_COUNT);
-    }
+int getPageRowCount(int pageIndex) {
+ return getPageStartRow(pageIndex + 1) - getPageStartRow(pageIndex);
+}
+
+int getPageStartRow(int pageIndex) {
+ return header.pageStartRows()[pageIndex];
+}
+
+/** Returns the index of the page that holds {@code row}. */
+int findPage(int row) {
+ int index = Arrays.binarySearch(header.pageStartRows(), row);
+ return index >= 0 ? index : -index - 2;
+}
 
     /** Returns {@code buffer} if a page and its padding fit in it, or else a larger array. */
     byte[] ensurePageCapacity(int columnIndex, int pageIndex, byte[] buffer) {

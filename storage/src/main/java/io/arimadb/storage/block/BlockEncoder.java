@@ -71,32 +71,31 @@ public final class BlockEncoder {
         checkState(rowCount > 0, "block %s has no rows", id);
         List<PageGroup> groups =
                 pageGroupsByColumn.stream().flatMap(List::stream).toList();
-        int[] pageOffsets = IntStream.concat(
-                        IntStream.of(0), groups.stream().flatMapToInt(group -> Arrays.stream(group.pageSizes())))
-                .toArray();
-        for (int index = 1; index < pageOffsets.length; index++) {
-            pageOffsets[index] += pageOffsets[index - 1];
-        }
-        BlockHeader header = new BlockHeader(
-                id,
-                columnTypes,
-                keyColumnIndex,
-                rowCount,
-                lastKey,
-                pageFirstKeys.build().toArray(),
-                pageOffsets);
-        byte[] headerBytes = header.encode();
-        int fileSize = headerBytes.length + header.getPagesByteCount();
-        if (fileSize > MAX_FILE_SIZE) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "a block of %d rows needs %d bytes; the limit is %d".formatted(rowCount, fileSize, MAX_FILE_SIZE));
-        }
-        byte[] file = new byte[fileSize];
-        ByteBuffer output = ByteBuffer.wrap(file).put(headerBytes);
-        groups.forEach(group -> output.put(group.bytes()));
-        return new EncodedBlock(id, rowCount, header.getKeyRange(), file);
-    }
+        int[] pageOffsets = new int[columnTypes.size() * Math.ceilDiv(rowCount, PAGE_ROW_COUNT) + 1];
+int pageIndex = 0;
+for (PageGroup group : groups) {
+ for (int pageSize : group.pageSizes()) {
+   pageOffsets[pageIndex + 1] = pageOffsets[pageIndex] + pageSize;
+   pageIndex++;
+ }
+}
+BlockHeader header = new BlockHeader(id, columnTypes, keyColumnIndex, lastKey, pageFirstKeys.build().toArray(), BlockHeader.listFullPages(rowCount), pageOffsets);
+        ByteBuffer file = allocateFile(header);
+groups.forEach(group -> file.put(group.bytes()));
+return new EncodedBlock(id, rowCount, header.getKeyRange(), file.array());
+}
+
+/** Returns a buffer of the size of the block's file, positioned after {@code header}. */
+static ByteBuffer allocateFile(BlockHeader header) {
+byte[] headerBytes = header.encode();
+int fileSize = headerBytes.length + header.getPagesByteCount();
+if (fileSize > MAX_FILE_SIZE) {
+throw new ArimadbException(
+ErrorCode.LIMIT_EXCEEDED,
+"a block of %d rows needs %d bytes; the limit is %d".formatted(header.getRowCount(), fileSize, MAX_FILE_SIZE));
+}
+return ByteBuffer.allocate(fileSize).put(headerBytes);
+}
 
     private PageGroup encodePages(ColumnVector column) {
         buffer.clear();

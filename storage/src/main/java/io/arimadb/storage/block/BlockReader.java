@@ -1,5 +1,7 @@
 package io.arimadb.storage.block;
 
+import java.util.concurrent.atomic.AtomicLongArray;
+
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 
 import io.arimadb.storage.ColumnType;
@@ -34,7 +36,23 @@ public final class BlockReader {
         return RowRange.countRows(findVisibleRows(block, range, deletedKeys));
     }
 
-    /** Returns the positions of the visible rows, in key order. Deleted ranges between two rows are skipped by a search. */
+    /** Adds the rows that are not deleted to the count of each of the sorted, disjoint {@code intervals}, skipping empty ones. */
+public void addRowCounts(Block block, List<KeyRange> intervals, KeyRangeSet deletedKeys, AtomicLongArray rowCounts) {
+ int index = KeyRange.findStartIndex(intervals, block.getKeyRange());
+ while (index < intervals.size()) {
+   KeyRange interval = intervals.get(index);
+   rowCounts.addAndGet(index, countRows(block, interval, deletedKeys));
+   int nextRow = countRowsUpTo(block, interval.lastKey());
+   index = nextRow == block.getRowCount() ? intervals.size() : skipRanges(intervals, index + 1, getKey(block, nextRow));
+ }
+}
+
+/** Returns the first index from {@code index} of a range that does not end before {@code key}. */
+private static int skipRanges(List<KeyRange> ranges, int index, long key) {
+ return index == ranges.size() || ranges.get(index).lastKey() >= key ? index : KeyRange.findStartIndex(ranges, new KeyRange(key, key));
+}
+
+/** Returns the positions of the visible rows, in key order. Deleted ranges between two rows are skipped by a search. */
     List<RowRange> findVisibleRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
         List<RowRange> rowRanges = new ArrayList<>(1);
         List<KeyRange> deleted = deletedKeys.ranges();
@@ -49,11 +67,8 @@ public final class BlockReader {
             }
             row = isLast ? endRow : countRowsUpTo(block, deleted.get(index++).lastKey());
             if (row < endRow && index < deleted.size()) {
-                long key = getPageKeys(block, row / PAGE_ROW_COUNT)[row % PAGE_ROW_COUNT];
-                index = deleted.get(index).lastKey() >= key
-                        ? index
-                        : KeyRange.findStartIndex(deleted, new KeyRange(key, key));
-            }
+index = skipRanges(deleted, index, getKey(block, row));
+}
         }
         return rowRanges;
     }
@@ -65,7 +80,7 @@ public final class BlockReader {
     /** Appends the visible rows' keys and their values in some columns to {@code output}, for {@link SliceDecoder}. */
     public void writeSlices(
             Block block, int[] columnIndexes, KeyRange range, KeyRangeSet deletedKeys, ByteWriter output) {
-        forEachPage(findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
+        forEachPage(block, findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
             int pageRowCount = block.getPageRowCount(pageIndex);
             output.writeByte(count - 1);
             pageCodec.slicePage(
@@ -91,7 +106,7 @@ public final class BlockReader {
         ColumnVector column = new ColumnVector(block.getColumnTypes().get(columnIndex));
         column.reserveLongs(column.getType().isStoredAsText() ? 0 : RowRange.countRows(rowRanges));
         ColumnVector page = new ColumnVector(column.getType());
-        forEachPage(rowRanges, (pageIndex, offset, count) -> {
+        forEachPage(block, rowRanges, (pageIndex, offset, count) -> {
             int pageRowCount = block.getPageRowCount(pageIndex);
             if (count == pageRowCount) {
                 pageCodec.decode(loadPage(block, columnIndex, pageIndex), pageRowCount, column);
@@ -113,7 +128,7 @@ public final class BlockReader {
         if (pageIndex < 0) {
             return 0;
         }
-        return pageIndex * PAGE_ROW_COUNT
+        return block.getPageStartRow(pageIndex)
                 + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
     }
 
@@ -142,16 +157,20 @@ public final class BlockReader {
         return valuePage.load(block, columnIndex, pageIndex).getPayload();
     }
 
-    private static void forEachPage(List<RowRange> rowRanges, PageConsumer consumer) {
-        for (RowRange range : rowRanges) {
-            for (int row = range.startRow(); row < range.endRow(); ) {
-                int offset = row % PAGE_ROW_COUNT;
-                int count = Math.min(PAGE_ROW_COUNT - offset, range.endRow() - row);
-                consumer.accept(row / PAGE_ROW_COUNT, offset, count);
-                row += count;
-            }
-        }
-    }
+private long getKey(Block block, int row) {
+ int pageIndex = block.findPage(row);
+ return getPageKeys(block, pageIndex)[row - block.getPageStartRow(pageIndex)];
+}
+
+private static void forEachPage(Block block, List<RowRange> rowRanges, PageConsumer consumer) {
+ for (RowRange range : rowRanges) {
+  for (int row = range.startRow(), pageIndex = block.findPage(row); row < range.endRow(); pageIndex++) {
+    int endRow = Math.min(block.getPageStartRow(pageIndex + 1), range.endRow());
+    consumer.accept(pageIndex, row - block.getPageStartRow(pageIndex), endRow - row);
+    row = endRow;
+  }
+ }
+}
 
     private interface PageConsumer {
         /** Processes {@code count} rows from {@code offset} within a page. */

@@ -27,7 +27,7 @@ final class Checksums {
         return new ByteReader(bytes, 0, payloadLength);
     }
 
-    private static int compute(byte[] bytes, int offset, int length) {
+    static int compute(byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
         return (int) checksum.getValue();

@@ -24,7 +24,12 @@ public final class ByteReader {
         return new ByteReader(bytes, position, limit - position);
     }
 
-    public boolean hasRemaining() {
+    /** Returns the offset of the next byte in the array. */
+public int getPosition() {
+return position;
+}
+
+public boolean hasRemaining() {
         return position < limit;
     }
 
@@ -32,7 +37,13 @@ public final class ByteReader {
         return Byte.toUnsignedInt(bytes[advance(1)]);
     }
 
-    public int readInt() {
+    int peekUnsignedByte() {
+int value = readUnsignedByte();
+position--;
+return value;
+}
+
+public int readInt() {
         return LittleEndian.getInt(bytes, advance(Integer.BYTES));
     }
 
@@ -76,7 +87,11 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, offset, offset + count);
     }
 
-    byte[] getBytes() {
+    int getRemainingCount() {
+return limit - position;
+}
+
+byte[] getBytes() {
         return bytes;
     }
 

@@ -35,12 +35,12 @@ class BlockFormatTest {
 
     @Test
     void rejectsNewerVersion() {
-        file[VERSION_OFFSET] = 2;
+        file[VERSION_OFFSET] = 3;
         updateChecksum(file, 0, headerSize);
 
         assertThatThrownBy(() -> Block.wrap(file))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNSUPPORTED_FORMAT_VERSION)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 
     @Test

@@ -50,10 +50,7 @@ final class BlockSliceReader {
             prefetchPages(block, keys);
             BlockReader reader = Scratch.acquire().reader();
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
-            int endIndex = KeyRange.findEndIndex(intervals, block.getKeyRange());
-            for (int i = KeyRange.findStartIndex(intervals, block.getKeyRange()); i < endIndex; i++) {
-                rowCounts.addAndGet(i, reader.countRows(block, intervals.get(i), deletedKeys));
-            }
+            reader.addRowCounts(block, intervals, deletedKeys, rowCounts);
             return source;
         });
         executor.callAll(request.getQueueKey(), tasks);

@@ -1,5 +1,10 @@
 package io.arimadb.worker.chunk;
 
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.storage.block.SliceConcatenator;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
@@ -60,8 +65,26 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
 
     private static EncodedBlock sortRange(
             SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
-        Scratch scratch = Scratch.acquire();
-        SliceSorter sorter = new SliceSorter(
+        return concatenateSlices(range, slices, types, keyColumnIndex).orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex));
+}
+
+private static Optional<EncodedBlock> concatenateSlices(SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
+ SliceConcatenator concatenator = new SliceConcatenator(types, keyColumnIndex, BlockMessages.fromMessage(range.getKeys()), range.getRowCount());
+ ByteWriter buffer = Scratch.acquire().output();
+ buffer.reserve(slices.parts().stream().mapToInt(ByteString::size).sum());
+ int offset = 0;
+ for (ByteString part : slices.parts()) {
+   part.copyTo(buffer.getBytes(), offset);
+   if (!concatenator.addSlices(buffer.getBytes(), offset, part.size())) {
+     return Optional.empty();
+   }
+   offset += part.size();
+ }
+ return concatenator.encodeBlock(BlockMessages.fromMessage(range.getBlockId()));
+}
+
+private static EncodedBlock sortSlices(SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
+Scratch scratch = Scratch.acquire(); SliceSorter sorter = new SliceSorter(
                 scratch.sorter(),
                 types,
                 keyColumnIndex,
