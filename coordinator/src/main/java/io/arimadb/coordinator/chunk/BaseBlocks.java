@@ -1,11 +1,10 @@
 package io.arimadb.coordinator.chunk;
 
-import io.arimadb.storage.KeyRangeSet;
 import com.google.common.collect.Lists;
-
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,12 +14,12 @@ import java.util.function.BinaryOperator;
 /** A key range's <i>base block</i> is the largest block that lies within it. In a clustered table, it has most of its rows. */
 public final class BaseBlocks {
     /** A full block of consecutive rows overlaps three ranges at most, unless a gap in its keys has made smaller ones. */
-private static final int MAX_RANGES_PER_MAIN_BLOCK = 4;
+    private static final int MAX_RANGES_PER_MAIN_BLOCK = 4;
 
-/** A little under half, since the rows of a block need not be evenly spaced. */
-private static final double MIN_MAIN_ROW_FRACTION = 0.4;
+    /** A little under half, since the rows of a block need not be evenly spaced. */
+    private static final double MIN_MAIN_ROW_FRACTION = 0.4;
 
-private BaseBlocks() {}
+    private BaseBlocks() {}
 
     /** Returns the base blocks of those of the sorted, disjoint {@code ranges} that have one. */
     public static Map<KeyRange, BlockEntry> findBaseBlocks(TableSnapshot table, List<KeyRange> ranges) {
@@ -52,7 +51,10 @@ private BaseBlocks() {}
                 KeyRange range = interval.range();
                 if (estimateRowCount(block, range) >= MIN_MAIN_ROW_FRACTION * interval.rowCount()
                         && table.canHaveRows(block, KeyRangeSet.of(range))) {
-                    mainBlocks.merge(range, block, BinaryOperator.maxBy(Comparator.comparingDouble(entry -> estimateRowCount(entry, range))));
+                    mainBlocks.merge(
+                            range,
+                            block,
+                            BinaryOperator.maxBy(Comparator.comparingDouble(entry -> estimateRowCount(entry, range))));
                 }
             }
         }
@@ -60,6 +62,8 @@ private BaseBlocks() {}
     }
 
     private static double estimateRowCount(BlockEntry block, KeyRange range) {
-        return block.rowCount() * block.keyRange().intersect(range).orElseThrow().countKeys() / block.keyRange().countKeys();
+        return block.rowCount()
+                * block.keyRange().intersect(range).orElseThrow().countKeys()
+                / block.keyRange().countKeys();
     }
 }

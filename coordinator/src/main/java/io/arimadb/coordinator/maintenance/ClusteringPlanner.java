@@ -107,14 +107,16 @@ final class ClusteringPlanner {
     }
 
     /** Returns whether most of the ranges to rewrite come from a load in time order, which searches can read as it is. */
-boolean isLoadedInOrder() {
- List<TableRange> chosen = chooseRanges();
- List<CountedInterval> unsorted = chosen.stream().filter(TableRange::isUnsorted)
-   .map(range -> new CountedInterval(range.keys(), range.rowCount())).toList();
- return 2 * BaseBlocks.findMainBlocks(table, unsorted).size() > chosen.size();
-}
+    boolean isLoadedInOrder() {
+        List<TableRange> chosen = chooseRanges();
+        List<CountedInterval> unsorted = chosen.stream()
+                .filter(TableRange::isUnsorted)
+                .map(range -> new CountedInterval(range.keys(), range.rowCount()))
+                .toList();
+        return 2 * BaseBlocks.findMainBlocks(table, unsorted).size() > chosen.size();
+    }
 
-/** Few rows count too if they keep a large block alive. */
+    /** Few rows count too if they keep a large block alive. */
     private boolean hasManyAddedRows(TableRange range) {
         BlockEntry base = range.baseBlock();
         long addedRowCount = range.rowCount() - (base == null ? 0 : base.rowCount());

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Stopwatch;
-
 import com.google.common.collect.Multimaps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -103,9 +102,9 @@ record TableClusterer(
         RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignRanges(table, planner));
         Runnable untrackAction = sortedRanges.trackProgress(table.id(), job::getSortedCount);
         Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
-try {
-context.getScheduler().runJob(job, RETRY_POLICY);
-LOGGER.info("Sorted {} ranges of table {} in {}", job.getTaskCount(), table, stopwatch);
+        try {
+            context.getScheduler().runJob(job, RETRY_POLICY);
+            LOGGER.info("Sorted {} ranges of table {} in {}", job.getTaskCount(), table, stopwatch);
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             LOGGER.info("Cannot sort all ranges of table {} now: {}", table, e.getMessage());

@@ -48,9 +48,9 @@ final class TableCompactor implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
 
     /** The clustering of a load in time order, which no search needs, waits this long for the running searches. */
-static final Duration MAX_YIELD = Duration.ofMinutes(1);
+    static final Duration MAX_YIELD = Duration.ofMinutes(1);
 
-private final MaintenanceContext context;
+    private final MaintenanceContext context;
     private final long epoch;
     private final TableClusterer clusterer;
     private final BlockMerger merger;
@@ -61,8 +61,9 @@ private final MaintenanceContext context;
     private final Set<Long> failedPlans;
     private final Set<Long> failedMerges;
     private final LoadTracker loads;
-/** By table id, when its clustering began to wait for searches. */
-private final Map<Long, Long> yieldStartNanos;
+    /** By table id, when its clustering began to wait for searches. */
+    private final Map<Long, Long> yieldStartNanos;
+
     private final Map<Long, Run> runsByTableId = new LinkedHashMap<>();
     private boolean isClosed;
 
@@ -93,7 +94,7 @@ private final Map<Long, Long> yieldStartNanos;
         loads = new LoadTracker(context.ticker());
 
         yieldStartNanos = createExpiringMap();
-failedClusterings = createExpiringSet();
+        failedClusterings = createExpiringSet();
         failedPlans = createExpiringSet();
         failedMerges = createExpiringSet();
     }
@@ -138,12 +139,12 @@ failedClusterings = createExpiringSet();
     /** Runs one compaction of the table if it needs one, and returns whether that succeeded. */
     boolean compactTable(TableSnapshot table) {
         return compactTable(table, true);
-}
+    }
 
-/** As {@link #compactTable(TableSnapshot)}. Unless {@code isRequested}, clustering waits for loads and searches. */
-boolean compactTable(TableSnapshot table, boolean isRequested) {
-return compactTable(table, new Run(), isRequested);
-}
+    /** As {@link #compactTable(TableSnapshot)}. Unless {@code isRequested}, clustering waits for loads and searches. */
+    boolean compactTable(TableSnapshot table, boolean isRequested) {
+        return compactTable(table, new Run(), isRequested);
+    }
 
     private boolean compactTable(TableSnapshot table, Run run, boolean isRequested) {
         CatalogState state = context.catalog().getLocalState();
@@ -163,9 +164,10 @@ return compactTable(table, new Run(), isRequested);
         boolean needsClustering =
                 planner.filter(present -> !present.chooseRanges().isEmpty()).isPresent();
         if (needsClustering && !isRequested && yieldsToSearches(table, planner.orElseThrow())) {
-return false;
-}
-if (planner.isPresent() && !failedClusterings.contains(table.id())
+            return false;
+        }
+        if (planner.isPresent()
+                && !failedClusterings.contains(table.id())
                 && !clusterer.assignRanges(table, planner.get()).isEmpty()) {
             run.clusteringStart.set(true);
             return runCompaction(
@@ -206,15 +208,15 @@ if (planner.isPresent() && !failedClusterings.contains(table.id())
     }
 
     private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner) {
- if (!clusterer.sortedRanges().hasOpenSeries() || !planner.isLoadedInOrder()) {
-   return false;
- }
- long nowNanos = context.ticker().read();
- // Each round writes the entry again, which keeps it from expiring.
- return nowNanos - yieldStartNanos.merge(table.id(), nowNanos, Math::min) < MAX_YIELD.toNanos();
-}
+        if (!clusterer.sortedRanges().hasOpenSeries() || !planner.isLoadedInOrder()) {
+            return false;
+        }
+        long nowNanos = context.ticker().read();
+        // Each round writes the entry again, which keeps it from expiring.
+        return nowNanos - yieldStartNanos.merge(table.id(), nowNanos, Math::min) < MAX_YIELD.toNanos();
+    }
 
-/** Cancels the running compactions. */
+    /** Cancels the running compactions. */
     @Override
     public synchronized void close() {
         isClosed = true;
@@ -300,11 +302,15 @@ if (planner.isPresent() && !failedClusterings.contains(table.id())
         return context.catalog().getLocalState().findTable(name).filter(table -> table.id() == id);
     }
 
-private Set<Long> createExpiringSet() {
- return Collections.newSetFromMap(createExpiringMap());
-}
+    private Set<Long> createExpiringSet() {
+        return Collections.newSetFromMap(createExpiringMap());
+    }
 
-private <V> Map<Long, V> createExpiringMap() {
- return CacheBuilder.newBuilder().ticker(context.ticker()).expireAfterWrite(RETRY_DELAY).<Long, V>build().asMap();
-}
+    private <V> Map<Long, V> createExpiringMap() {
+        return CacheBuilder.newBuilder()
+                .ticker(context.ticker())
+                .expireAfterWrite(RETRY_DELAY)
+                .<Long, V>build()
+                .asMap();
+    }
 }

@@ -1,9 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import java.time.Duration;
-import io.arimadb.coordinator.chunk.CountedInterval;
-import io.arimadb.coordinator.chunk.BaseBlocks;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,9 +7,11 @@ import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BaseBlocks;
 import io.arimadb.coordinator.chunk.BlockLayout;
 import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.block.BlockMessages;
@@ -22,6 +20,7 @@ import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -232,38 +231,43 @@ class ClusteringTest extends MaintenanceTestBase {
     }
 
     @Test
-void clusteringOfAnOrderedLoadYieldsToSearchesForAMinute() throws IOException {
- startCluster(2, 1, CHUNK_ROWS);
- LongStream.range(0, 8).forEach(index -> insertKeys(index * 2000, index * 2000 + 1999));
- TableSnapshot loaded = getTable();
- clusterer.sortedRanges().openSeries();
+    void clusteringOfAnOrderedLoadYieldsToSearchesForAMinute() throws IOException {
+        startCluster(2, 1, CHUNK_ROWS);
+        LongStream.range(0, 8).forEach(index -> insertKeys(index * 2000, index * 2000 + 1999));
+        TableSnapshot loaded = getTable();
+        clusterer.sortedRanges().openSeries();
 
- for (int second = 0; second < TableCompactor.MAX_YIELD.toSeconds(); second++) {
-   assertThat(compactor.compactTable(loaded, false)).isFalse();
-   advanceClock(Duration.ofSeconds(1));
- }
- advanceClock(LoadTracker.QUIET_PERIOD);
+        for (int second = 0; second < TableCompactor.MAX_YIELD.toSeconds(); second++) {
+            assertThat(compactor.compactTable(loaded, false)).isFalse();
+            advanceClock(Duration.ofSeconds(1));
+        }
+        advanceClock(LoadTracker.QUIET_PERIOD);
 
- assertThat(compactor.compactTable(loaded, false)).isTrue();
- assertKeys(LongStream.range(0, 16_000).boxed().toList());
-}
+        assertThat(compactor.compactTable(loaded, false)).isTrue();
+        assertKeys(LongStream.range(0, 16_000).boxed().toList());
+    }
 
-@Test
-void onlyAnOrderedLoadHasMainBlocks() throws IOException {
- startCluster(2, 1, CHUNK_ROWS);
- List<CountedInterval> intervals = LongStream.range(0, 16)
-   .mapToObj(index -> new CountedInterval(new KeyRange(index * CHUNK_ROWS, (index + 1) * CHUNK_ROWS - 1), CHUNK_ROWS)).toList();
- insertShuffledKeys();
- assertThat(BaseBlocks.findMainBlocks(getTable(), intervals)).isEmpty();
+    @Test
+    void onlyAnOrderedLoadHasMainBlocks() throws IOException {
+        startCluster(2, 1, CHUNK_ROWS);
+        List<CountedInterval> intervals = LongStream.range(0, 16)
+                .mapToObj(index ->
+                        new CountedInterval(new KeyRange(index * CHUNK_ROWS, (index + 1) * CHUNK_ROWS - 1), CHUNK_ROWS))
+                .toList();
+        insertShuffledKeys();
+        assertThat(BaseBlocks.findMainBlocks(getTable(), intervals)).isEmpty();
 
- commit(transaction -> transaction.truncateTable(TABLE));
- LongStream.range(0, 16).forEach(index -> insertKeys(index * 1100, index * 1100 + 1099));
+        commit(transaction -> transaction.truncateTable(TABLE));
+        LongStream.range(0, 16).forEach(index -> insertKeys(index * 1100, index * 1100 + 1099));
 
- assertThat(BaseBlocks.findMainBlocks(getTable(), intervals)).hasSize(16)
-   .allSatisfy((range, block) -> assertThat(block.keyRange().intersect(range).orElseThrow().countKeys()).isGreaterThanOrEqualTo(CHUNK_ROWS / 2));
-}
+        assertThat(BaseBlocks.findMainBlocks(getTable(), intervals))
+                .hasSize(16)
+                .allSatisfy((range, block) -> assertThat(
+                                block.keyRange().intersect(range).orElseThrow().countKeys())
+                        .isGreaterThanOrEqualTo(CHUNK_ROWS / 2));
+    }
 
-private long beginCompaction() {
+    private long beginCompaction() {
         return LoggedTransactions.begin(
                 cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
     }

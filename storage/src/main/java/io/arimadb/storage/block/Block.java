@@ -1,9 +1,6 @@
 package io.arimadb.storage.block;
 
-import java.util.Arrays;
-
 import static io.arimadb.storage.codec.PageCodec.PADDING_BYTES;
-import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.common.primitives.Ints;
@@ -13,6 +10,7 @@ import io.arimadb.storage.CorruptDataException;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.codec.ByteReader;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -130,19 +128,19 @@ public final class Block {
         return header.pageFirstKeys();
     }
 
-int getPageRowCount(int pageIndex) {
- return getPageStartRow(pageIndex + 1) - getPageStartRow(pageIndex);
-}
+    int getPageRowCount(int pageIndex) {
+        return getPageStartRow(pageIndex + 1) - getPageStartRow(pageIndex);
+    }
 
-int getPageStartRow(int pageIndex) {
- return header.pageStartRows()[pageIndex];
-}
+    int getPageStartRow(int pageIndex) {
+        return header.pageStartRows()[pageIndex];
+    }
 
-/** Returns the index of the page that holds {@code row}. */
-int findPage(int row) {
- int index = Arrays.binarySearch(header.pageStartRows(), row);
- return index >= 0 ? index : -index - 2;
-}
+    /** Returns the index of the page that holds {@code row}. */
+    int findPage(int row) {
+        int index = Arrays.binarySearch(header.pageStartRows(), row);
+        return index >= 0 ? index : -index - 2;
+    }
 
     /** Returns {@code buffer} if a page and its padding fit in it, or else a larger array. */
     byte[] ensurePageCapacity(int columnIndex, int pageIndex, byte[] buffer) {

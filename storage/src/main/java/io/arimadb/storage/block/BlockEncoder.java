@@ -15,9 +15,7 @@ import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Builds one block file from rows in key order, holding only their encoded form. The same rows give the same bytes. */
 public final class BlockEncoder {
@@ -72,30 +70,38 @@ public final class BlockEncoder {
         List<PageGroup> groups =
                 pageGroupsByColumn.stream().flatMap(List::stream).toList();
         int[] pageOffsets = new int[columnTypes.size() * Math.ceilDiv(rowCount, PAGE_ROW_COUNT) + 1];
-int pageIndex = 0;
-for (PageGroup group : groups) {
- for (int pageSize : group.pageSizes()) {
-   pageOffsets[pageIndex + 1] = pageOffsets[pageIndex] + pageSize;
-   pageIndex++;
- }
-}
-BlockHeader header = new BlockHeader(id, columnTypes, keyColumnIndex, lastKey, pageFirstKeys.build().toArray(), BlockHeader.listFullPages(rowCount), pageOffsets);
+        int pageIndex = 0;
+        for (PageGroup group : groups) {
+            for (int pageSize : group.pageSizes()) {
+                pageOffsets[pageIndex + 1] = pageOffsets[pageIndex] + pageSize;
+                pageIndex++;
+            }
+        }
+        BlockHeader header = new BlockHeader(
+                id,
+                columnTypes,
+                keyColumnIndex,
+                lastKey,
+                pageFirstKeys.build().toArray(),
+                BlockHeader.listFullPages(rowCount),
+                pageOffsets);
         ByteBuffer file = allocateFile(header);
-groups.forEach(group -> file.put(group.bytes()));
-return new EncodedBlock(id, rowCount, header.getKeyRange(), file.array());
-}
+        groups.forEach(group -> file.put(group.bytes()));
+        return new EncodedBlock(id, rowCount, header.getKeyRange(), file.array());
+    }
 
-/** Returns a buffer of the size of the block's file, positioned after {@code header}. */
-static ByteBuffer allocateFile(BlockHeader header) {
-byte[] headerBytes = header.encode();
-int fileSize = headerBytes.length + header.getPagesByteCount();
-if (fileSize > MAX_FILE_SIZE) {
-throw new ArimadbException(
-ErrorCode.LIMIT_EXCEEDED,
-"a block of %d rows needs %d bytes; the limit is %d".formatted(header.getRowCount(), fileSize, MAX_FILE_SIZE));
-}
-return ByteBuffer.allocate(fileSize).put(headerBytes);
-}
+    /** Returns a buffer of the size of the block's file, positioned after {@code header}. */
+    static ByteBuffer allocateFile(BlockHeader header) {
+        byte[] headerBytes = header.encode();
+        int fileSize = headerBytes.length + header.getPagesByteCount();
+        if (fileSize > MAX_FILE_SIZE) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a block of %d rows needs %d bytes; the limit is %d"
+                            .formatted(header.getRowCount(), fileSize, MAX_FILE_SIZE));
+        }
+        return ByteBuffer.allocate(fileSize).put(headerBytes);
+    }
 
     private PageGroup encodePages(ColumnVector column) {
         buffer.clear();

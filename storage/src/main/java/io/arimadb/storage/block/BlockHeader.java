@@ -35,12 +35,15 @@ record BlockHeader(
         BlockId id,
         List<ColumnType> columnTypes,
         int keyColumnIndex,
-        long lastKey, long[] pageFirstKeys, int[] pageStartRows, int[] pageOffsets) {
+        long lastKey,
+        long[] pageFirstKeys,
+        int[] pageStartRows,
+        int[] pageOffsets) {
     private static final int MAGIC = 0x4b424441;
     private static final int FORMAT_VERSION = 2;
 
-/** In this version, all pages but the last are full. */
-private static final int FULL_PAGES_VERSION = 1;
+    /** In this version, all pages but the last are full. */
+    private static final int FULL_PAGES_VERSION = 1;
 
     private static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
@@ -59,7 +62,8 @@ private static final int FULL_PAGES_VERSION = 1;
         if (version != FORMAT_VERSION && version != FULL_PAGES_VERSION) {
             throw new ArimadbException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
-                    "a block has format version %d; this release reads versions up to %d".formatted(version, FORMAT_VERSION));
+                    "a block has format version %d; this release reads versions up to %d"
+                            .formatted(version, FORMAT_VERSION));
         }
         input.readBytes(PREFIX_BYTES);
         return decodeMetadata(input, version, fileSize - headerSize);
@@ -75,11 +79,11 @@ private static final int FULL_PAGES_VERSION = 1;
         metadata.writeSignedVarint(lastKey);
         LongCodec codec = new LongCodec();
         metadata.writeVarint(pageFirstKeys.length);
-encodeEnds(codec, pageStartRows, metadata);
-codec.encode(pageFirstKeys, 0, pageFirstKeys.length, metadata);
-encodeEnds(codec, pageOffsets, metadata);
+        encodeEnds(codec, pageStartRows, metadata);
+        codec.encode(pageFirstKeys, 0, pageFirstKeys.length, metadata);
+        encodeEnds(codec, pageOffsets, metadata);
 
-ByteWriter output = new ByteWriter();
+        ByteWriter output = new ByteWriter();
         output.writeInt(MAGIC);
         output.writeInt(FORMAT_VERSION);
         output.writeInt(metadata.size());
@@ -89,10 +93,10 @@ ByteWriter output = new ByteWriter();
     }
 
     int getRowCount() {
-return pageStartRows[pageFirstKeys.length];
-}
+        return pageStartRows[pageFirstKeys.length];
+    }
 
-KeyRange getKeyRange() {
+    KeyRange getKeyRange() {
         return new KeyRange(pageFirstKeys[0], lastKey);
     }
 
@@ -107,20 +111,27 @@ KeyRange getKeyRange() {
         int rowCount = checkBounds("row count", input.readVarint(), 1, BlockEncoder.MAX_ROW_COUNT);
         long lastKey = input.readSignedVarint();
         int[] pageStartRows = version == FULL_PAGES_VERSION
- ? listFullPages(rowCount)
- : decodeEnds(input, "row", checkBounds("page count", input.readVarint(), 1, rowCount), 1, PAGE_ROW_COUNT, rowCount);
-long[] pageFirstKeys = new long[pageStartRows.length - 1];
+                ? listFullPages(rowCount)
+                : decodeEnds(
+                        input,
+                        "row",
+                        checkBounds("page count", input.readVarint(), 1, rowCount),
+                        1,
+                        PAGE_ROW_COUNT,
+                        rowCount);
+        long[] pageFirstKeys = new long[pageStartRows.length - 1];
         new LongCodec().decode(input, pageFirstKeys, 0, pageFirstKeys.length);
         if (pageFirstKeys[0] > lastKey) {
             throw new CorruptDataException("first key %d exceeds last key %d".formatted(pageFirstKeys[0], lastKey));
         }
-        int pageCount = checkBounds("page count", (long) columnTypes.size() * pageFirstKeys.length, 1, pagesByteCount / Checksums.BYTES);
-int[] pageOffsets = decodeEnds(input, "byte", pageCount, Checksums.BYTES, pagesByteCount, pagesByteCount);
-return new BlockHeader(id, columnTypes, keyColumnIndex, lastKey, pageFirstKeys, pageStartRows, pageOffsets);
-}
+        int pageCount = checkBounds(
+                "page count", (long) columnTypes.size() * pageFirstKeys.length, 1, pagesByteCount / Checksums.BYTES);
+        int[] pageOffsets = decodeEnds(input, "byte", pageCount, Checksums.BYTES, pagesByteCount, pagesByteCount);
+        return new BlockHeader(id, columnTypes, keyColumnIndex, lastKey, pageFirstKeys, pageStartRows, pageOffsets);
+    }
 
     /** Returns the {@code pageStartRows} of a block whose pages are full, except for the last. */
-static int[] listFullPages(int rowCount) {
+    static int[] listFullPages(int rowCount) {
         int[] startRows = new int[Math.ceilDiv(rowCount, PAGE_ROW_COUNT) + 1];
         Arrays.setAll(startRows, index -> Math.min(rowCount, index * PAGE_ROW_COUNT));
         return startRows;
@@ -136,7 +147,8 @@ static int[] listFullPages(int rowCount) {
     }
 
     /** The inverse of {@link #encodeEnds}, for pages of {@code minSize} to {@code maxSize} of {@code unit}. */
-    private static int[] decodeEnds(ByteReader input, String unit, int pageCount, int minSize, int maxSize, int totalSize) {
+    private static int[] decodeEnds(
+            ByteReader input, String unit, int pageCount, int minSize, int maxSize, int totalSize) {
         long[] ends = new long[pageCount];
         new LongCodec().decode(input, ends, 0, pageCount);
         if (ends[pageCount - 1] != totalSize) {
@@ -146,7 +158,8 @@ static int[] listFullPages(int rowCount) {
         String fieldName = "end " + unit + " of a page";
         int[] starts = new int[pageCount + 1];
         for (int index = 0; index < pageCount; index++) {
-            starts[index + 1] = checkBounds(fieldName, ends[index], starts[index] + minSize, Math.min(totalSize, starts[index] + maxSize));
+            starts[index + 1] = checkBounds(
+                    fieldName, ends[index], starts[index] + minSize, Math.min(totalSize, starts[index] + maxSize));
         }
         return starts;
     }

@@ -1,7 +1,5 @@
 package io.arimadb.storage.block;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-
 import static io.arimadb.storage.codec.PageCodec.PAGE_ROW_COUNT;
 
 import io.arimadb.storage.ColumnType;
@@ -14,6 +12,7 @@ import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,22 +36,27 @@ public final class BlockReader {
     }
 
     /** Adds the rows that are not deleted to the count of each of the sorted, disjoint {@code intervals}, skipping empty ones. */
-public void addRowCounts(Block block, List<KeyRange> intervals, KeyRangeSet deletedKeys, AtomicLongArray rowCounts) {
- int index = KeyRange.findStartIndex(intervals, block.getKeyRange());
- while (index < intervals.size()) {
-   KeyRange interval = intervals.get(index);
-   rowCounts.addAndGet(index, countRows(block, interval, deletedKeys));
-   int nextRow = countRowsUpTo(block, interval.lastKey());
-   index = nextRow == block.getRowCount() ? intervals.size() : skipRanges(intervals, index + 1, getKey(block, nextRow));
- }
-}
+    public void addRowCounts(
+            Block block, List<KeyRange> intervals, KeyRangeSet deletedKeys, AtomicLongArray rowCounts) {
+        int index = KeyRange.findStartIndex(intervals, block.getKeyRange());
+        while (index < intervals.size()) {
+            KeyRange interval = intervals.get(index);
+            rowCounts.addAndGet(index, countRows(block, interval, deletedKeys));
+            int nextRow = countRowsUpTo(block, interval.lastKey());
+            index = nextRow == block.getRowCount()
+                    ? intervals.size()
+                    : skipRanges(intervals, index + 1, getKey(block, nextRow));
+        }
+    }
 
-/** Returns the first index from {@code index} of a range that does not end before {@code key}. */
-private static int skipRanges(List<KeyRange> ranges, int index, long key) {
- return index == ranges.size() || ranges.get(index).lastKey() >= key ? index : KeyRange.findStartIndex(ranges, new KeyRange(key, key));
-}
+    /** Returns the first index from {@code index} of a range that does not end before {@code key}. */
+    private static int skipRanges(List<KeyRange> ranges, int index, long key) {
+        return index == ranges.size() || ranges.get(index).lastKey() >= key
+                ? index
+                : KeyRange.findStartIndex(ranges, new KeyRange(key, key));
+    }
 
-/** Returns the positions of the visible rows, in key order. Deleted ranges between two rows are skipped by a search. */
+    /** Returns the positions of the visible rows, in key order. Deleted ranges between two rows are skipped by a search. */
     List<RowRange> findVisibleRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
         List<RowRange> rowRanges = new ArrayList<>(1);
         List<KeyRange> deleted = deletedKeys.ranges();
@@ -67,8 +71,8 @@ private static int skipRanges(List<KeyRange> ranges, int index, long key) {
             }
             row = isLast ? endRow : countRowsUpTo(block, deleted.get(index++).lastKey());
             if (row < endRow && index < deleted.size()) {
-index = skipRanges(deleted, index, getKey(block, row));
-}
+                index = skipRanges(deleted, index, getKey(block, row));
+            }
         }
         return rowRanges;
     }
@@ -157,20 +161,20 @@ index = skipRanges(deleted, index, getKey(block, row));
         return valuePage.load(block, columnIndex, pageIndex).getPayload();
     }
 
-private long getKey(Block block, int row) {
- int pageIndex = block.findPage(row);
- return getPageKeys(block, pageIndex)[row - block.getPageStartRow(pageIndex)];
-}
+    private long getKey(Block block, int row) {
+        int pageIndex = block.findPage(row);
+        return getPageKeys(block, pageIndex)[row - block.getPageStartRow(pageIndex)];
+    }
 
-private static void forEachPage(Block block, List<RowRange> rowRanges, PageConsumer consumer) {
- for (RowRange range : rowRanges) {
-  for (int row = range.startRow(), pageIndex = block.findPage(row); row < range.endRow(); pageIndex++) {
-    int endRow = Math.min(block.getPageStartRow(pageIndex + 1), range.endRow());
-    consumer.accept(pageIndex, row - block.getPageStartRow(pageIndex), endRow - row);
-    row = endRow;
-  }
- }
-}
+    private static void forEachPage(Block block, List<RowRange> rowRanges, PageConsumer consumer) {
+        for (RowRange range : rowRanges) {
+            for (int row = range.startRow(), pageIndex = block.findPage(row); row < range.endRow(); pageIndex++) {
+                int endRow = Math.min(block.getPageStartRow(pageIndex + 1), range.endRow());
+                consumer.accept(pageIndex, row - block.getPageStartRow(pageIndex), endRow - row);
+                row = endRow;
+            }
+        }
+    }
 
     private interface PageConsumer {
         /** Processes {@code count} rows from {@code offset} within a page. */

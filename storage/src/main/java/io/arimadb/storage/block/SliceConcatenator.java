@@ -1,18 +1,18 @@
 package io.arimadb.storage.block;
 
-import java.util.ArrayList;
-import io.arimadb.storage.ColumnType;
 import static com.google.common.base.Preconditions.checkState;
-import java.nio.ByteBuffer;
-import io.arimadb.storage.BlockId;
-import java.util.List;
-import io.arimadb.storage.codec.PageCodec;
-import io.arimadb.storage.KeyRange;
-import java.util.Collections;
-import java.util.Optional;
-import io.arimadb.storage.codec.ByteReader;
 
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.PageCodec;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Makes a block of {@linkplain SliceDecoder slices} whose keys do not interleave, by copying each as a page. No value is
@@ -34,10 +34,13 @@ public final class SliceConcatenator {
     private double freeKeyCount;
 
     /** {@code pageBounds} has the start and the end in {@code bytes} of each column's page. */
-    private record Slice(long firstKey, long lastKey, int rowCount, byte[] bytes, int[] pageBounds) implements Comparable<Slice> {
+    private record Slice(long firstKey, long lastKey, int rowCount, byte[] bytes, int[] pageBounds)
+            implements Comparable<Slice> {
         @Override
         public int compareTo(Slice other) {
-            return firstKey != other.firstKey ? Long.compare(firstKey, other.firstKey) : Long.compare(lastKey, other.lastKey);
+            return firstKey != other.firstKey
+                    ? Long.compare(firstKey, other.firstKey)
+                    : Long.compare(lastKey, other.lastKey);
         }
     }
 
@@ -80,8 +83,19 @@ public final class SliceConcatenator {
             firstKeys[index] = slice.firstKey;
             startRows[index + 1] = startRows[index] + slice.rowCount;
         }
-        checkState(startRows[pageCount] == expectedRowCount, "fetched %s rows for a range, expected %s", startRows[pageCount], expectedRowCount);
-        BlockHeader header = new BlockHeader(id, List.of(columnTypes), keyColumnIndex, slices.getLast().lastKey, firstKeys, startRows, computePageOffsets());
+        checkState(
+                startRows[pageCount] == expectedRowCount,
+                "fetched %s rows for a range, expected %s",
+                startRows[pageCount],
+                expectedRowCount);
+        BlockHeader header = new BlockHeader(
+                id,
+                List.of(columnTypes),
+                keyColumnIndex,
+                slices.getLast().lastKey,
+                firstKeys,
+                startRows,
+                computePageOffsets());
         ByteBuffer file = BlockEncoder.allocateFile(header).order(ByteOrder.LITTLE_ENDIAN);
         for (int columnIndex = 0; columnIndex < columnTypes.length; columnIndex++) {
             copyPages(columnIndex, file);
@@ -111,7 +125,8 @@ public final class SliceConcatenator {
         for (int index = 1; index < offsets.length; index++) {
             int[] bounds = slices.get((index - 1) % slices.size()).pageBounds;
             int columnIndex = (index - 1) / slices.size();
-            offsets[index] = offsets[index - 1] + bounds[2 * columnIndex + 1] - bounds[2 * columnIndex] + Checksums.BYTES;
+            offsets[index] =
+                    offsets[index - 1] + bounds[2 * columnIndex + 1] - bounds[2 * columnIndex] + Checksums.BYTES;
         }
         return offsets;
     }

@@ -25,11 +25,11 @@ public final class ByteReader {
     }
 
     /** Returns the offset of the next byte in the array. */
-public int getPosition() {
-return position;
-}
+    public int getPosition() {
+        return position;
+    }
 
-public boolean hasRemaining() {
+    public boolean hasRemaining() {
         return position < limit;
     }
 
@@ -38,12 +38,12 @@ public boolean hasRemaining() {
     }
 
     int peekUnsignedByte() {
-int value = readUnsignedByte();
-position--;
-return value;
-}
+        int value = readUnsignedByte();
+        position--;
+        return value;
+    }
 
-public int readInt() {
+    public int readInt() {
         return LittleEndian.getInt(bytes, advance(Integer.BYTES));
     }
 
@@ -88,10 +88,10 @@ public int readInt() {
     }
 
     int getRemainingCount() {
-return limit - position;
-}
+        return limit - position;
+    }
 
-byte[] getBytes() {
+    byte[] getBytes() {
         return bytes;
     }
 

@@ -62,13 +62,13 @@ public final class ByteWriter {
     }
 
     /** Copies the remaining bytes of {@code input}. */
-void writeRemaining(ByteReader input) {
- int count = input.getRemainingCount();
- int offset = advance(count);
- System.arraycopy(input.getBytes(), input.advance(count), bytes, offset, count);
-}
+    void writeRemaining(ByteReader input) {
+        int count = input.getRemainingCount();
+        int offset = advance(count);
+        System.arraycopy(input.getBytes(), input.advance(count), bytes, offset, count);
+    }
 
-/** Adds {@code count} bytes for the caller to fill and returns their offset. A long store may start at any of them. */
+    /** Adds {@code count} bytes for the caller to fill and returns their offset. A long store may start at any of them. */
     int advance(int count) {
         reserve(count + Long.BYTES);
         size += count;

@@ -72,15 +72,15 @@ public final class DoubleCodec {
     }
 
     /** Moves {@code input} past a frame of {@code count} values. */
-static void skipFrame(ByteReader input, int count) {
- int scale = input.readUnsignedByte();
- LongCodec.skipFrame(input, count);
- if (scale != BINARY_FRAME) {
-   input.advance(input.readBoundedVarint("exception count", count) * (1 + Long.BYTES));
- }
-}
+    static void skipFrame(ByteReader input, int count) {
+        int scale = input.readUnsignedByte();
+        LongCodec.skipFrame(input, count);
+        if (scale != BINARY_FRAME) {
+            input.advance(input.readBoundedVarint("exception count", count) * (1 + Long.BYTES));
+        }
+    }
 
-private void encodeBinaryFrame(double[] values, int offset, int count, ByteWriter output) {
+    private void encodeBinaryFrame(double[] values, int offset, int count, ByteWriter output) {
         for (int index = 0; index < count; index++) {
             integers[index] = Long.rotateLeft(Double.doubleToRawLongBits(values[offset + index]), 1);
         }

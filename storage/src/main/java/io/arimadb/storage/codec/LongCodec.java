@@ -60,30 +60,30 @@ public final class LongCodec {
     }
 
     /** Moves {@code input} past a frame of {@code count} values. */
-static void skipFrame(ByteReader input, int count) {
- int header = input.readUnsignedByte();
- int unpackedCount = (header & DELTA_FLAG) == 0 ? 0 : 1;
- int width = getWidth(header);
- for (int varintCount = unpackedCount + (width == 0 ? 1 : 2); varintCount > 0; varintCount--) {
-   input.readVarint();
- }
- input.advance(BitPacking.getByteCount(count - unpackedCount, width));
-}
+    static void skipFrame(ByteReader input, int count) {
+        int header = input.readUnsignedByte();
+        int unpackedCount = (header & DELTA_FLAG) == 0 ? 0 : 1;
+        int width = getWidth(header);
+        for (int varintCount = unpackedCount + (width == 0 ? 1 : 2); varintCount > 0; varintCount--) {
+            input.readVarint();
+        }
+        input.advance(BitPacking.getByteCount(count - unpackedCount, width));
+    }
 
-/** Reads a frame of {@code count} values, and sets {@code ends} to the first and the last. Evenly spaced values are not decoded. */
-void readEnds(ByteReader input, int count, long[] ends) {
- if (input.peekUnsignedByte() == DELTA_FLAG) {
-   input.advance(1);
-   ends[0] = input.readSignedVarint();
-   ends[1] = ends[0] + (count - 1) * input.readSignedVarint();
- } else {
-   decodeFrame(input, residuals, 0, count);
-   ends[0] = residuals[0];
-   ends[1] = residuals[count - 1];
- }
-}
+    /** Reads a frame of {@code count} values, and sets {@code ends} to the first and the last. Evenly spaced values are not decoded. */
+    void readEnds(ByteReader input, int count, long[] ends) {
+        if (input.peekUnsignedByte() == DELTA_FLAG) {
+            input.advance(1);
+            ends[0] = input.readSignedVarint();
+            ends[1] = ends[0] + (count - 1) * input.readSignedVarint();
+        } else {
+            decodeFrame(input, residuals, 0, count);
+            ends[0] = residuals[0];
+            ends[1] = residuals[count - 1];
+        }
+    }
 
-private static int getWidth(int header) {
+    private static int getWidth(int header) {
         return ByteReader.checkBounds("bit width", header & ~DELTA_FLAG, 0, Long.SIZE);
     }
 

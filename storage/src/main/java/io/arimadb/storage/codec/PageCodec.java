@@ -86,25 +86,27 @@ public final class PageCodec {
     }
 
     /** Reads a page of a key column, and sets {@code ends} to its first and its last key. */
-public void readKeyEnds(ByteReader input, int count, long[] ends) {
- input.readBoundedVarint("null bitmap length of a key page", 0);
- longCodec.readEnds(input, count, ends);
-}
+    public void readKeyEnds(ByteReader input, int count, long[] ends) {
+        input.readBoundedVarint("null bitmap length of a key page", 0);
+        longCodec.readEnds(input, count, ends);
+    }
 
-/** Moves {@code input} past a page of {@code count} values. */
-public void skipPage(ByteReader input, ColumnType type, int count) {
- readNulls(input, count);
- if (type.isFloatingPoint()) {
-   DoubleCodec.skipFrame(input, count);
-   return;
- }
- LongCodec.skipFrame(input, count);
- for (int textCount = type.isStoredAsText() ? input.readBoundedVarint("dictionary size", count) : 0; textCount > 0; textCount--) {
-   input.advance(input.readBoundedVarint("text length", Integer.MAX_VALUE));
- }
-}
+    /** Moves {@code input} past a page of {@code count} values. */
+    public void skipPage(ByteReader input, ColumnType type, int count) {
+        readNulls(input, count);
+        if (type.isFloatingPoint()) {
+            DoubleCodec.skipFrame(input, count);
+            return;
+        }
+        LongCodec.skipFrame(input, count);
+        for (int textCount = type.isStoredAsText() ? input.readBoundedVarint("dictionary size", count) : 0;
+                textCount > 0;
+                textCount--) {
+            input.advance(input.readBoundedVarint("text length", Integer.MAX_VALUE));
+        }
+    }
 
-/** Decodes a page of a numeric column into the start of {@code values}, with {@link KeyValueBuffer#NULL_VALUE}. */
+    /** Decodes a page of a numeric column into the start of {@code values}, with {@link KeyValueBuffer#NULL_VALUE}. */
     public void decodeNumbers(ByteReader input, ColumnType type, int count, double[] values) {
         BitSet nulls = readNulls(input, count);
         if (type.isFloatingPoint()) {
@@ -126,11 +128,12 @@ public void skipPage(ByteReader input, ColumnType type, int count) {
      */
     public void slicePage(
             ByteReader input, ColumnType type, int pageRowCount, int offset, int count, ByteWriter output) {
-if (count == pageRowCount) {
- output.writeRemaining(input);
- return;
-}
-if (type.isStoredAsText()) { ColumnVector texts = new ColumnVector(type);
+        if (count == pageRowCount) {
+            output.writeRemaining(input);
+            return;
+        }
+        if (type.isStoredAsText()) {
+            ColumnVector texts = new ColumnVector(type);
             decode(input, pageRowCount, texts);
             encode(texts, offset, count, output);
             return;

@@ -1,27 +1,30 @@
 package io.arimadb.storage.block;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
-import net.jqwik.api.ForAll;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import net.jqwik.api.Property;
-import io.arimadb.storage.KeyRange;
-import java.util.Collections;
-import com.google.common.collect.ImmutableList;
-import io.arimadb.storage.codec.PageCodec;
 import java.util.Optional;
-import io.arimadb.storage.codec.ByteWriter;
 import java.util.Random;
-import io.arimadb.storage.RowBatch;
-import net.jqwik.api.Example;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 
 class SliceConcatenatorTest {
     private static final int KEY_INDEX = SampleRows.KEY_COLUMN_INDEX;
-    private static final int[] OTHER_INDEXES = IntStream.range(0, SampleRows.COLUMN_TYPES.size()).filter(index -> index != KEY_INDEX).toArray();
+    private static final int[] OTHER_INDEXES = IntStream.range(0, SampleRows.COLUMN_TYPES.size())
+            .filter(index -> index != KEY_INDEX)
+            .toArray();
 
     private final BlockReader reader = new BlockReader();
 
@@ -33,10 +36,16 @@ class SliceConcatenatorTest {
         Block block = Block.wrap(SampleRows.encodeBlock(rows));
         List<List<Object>> expectedRows = SampleRows.toSortedLists(rows);
         for (int round = 0; round < 2; round++) {
-            long[] cuts = random.ints(3, 1, expectedRows.size()).mapToLong(row -> (Long) expectedRows.get(row).get(KEY_INDEX)).sorted().distinct().toArray();
+            long[] cuts = random.ints(3, 1, expectedRows.size())
+                    .mapToLong(row -> (Long) expectedRows.get(row).get(KEY_INDEX))
+                    .sorted()
+                    .distinct()
+                    .toArray();
             List<KeyRange> runs = new ArrayList<>();
             for (int index = 0; index <= cuts.length; index++) {
-                runs.add(new KeyRange(index == 0 ? Long.MIN_VALUE : cuts[index - 1] + 1, index == cuts.length ? Long.MAX_VALUE : cuts[index]));
+                runs.add(new KeyRange(
+                        index == 0 ? Long.MIN_VALUE : cuts[index - 1] + 1,
+                        index == cuts.length ? Long.MAX_VALUE : cuts[index]));
             }
             Collections.shuffle(runs, random);
 
@@ -61,7 +70,10 @@ class SliceConcatenatorTest {
     void shortSlicesAreRefused() {
         Block block = Block.wrap(SampleRows.encodeBlock(SampleRows.createRows(2560, new Random(1))));
         List<KeyRange> runs = SampleRows.readAllRows(block.toByteArray()).stream()
-            .map(row -> (Long) row.get(KEY_INDEX)).distinct().map(key -> new KeyRange(key, key)).toList();
+                .map(row -> (Long) row.get(KEY_INDEX))
+                .distinct()
+                .map(key -> new KeyRange(key, key))
+                .toList();
 
         assertThat(concatenateRuns(block, runs)).isEmpty();
     }
@@ -72,15 +84,26 @@ class SliceConcatenatorTest {
         reader.addRowCounts(block, intervals, KeyRangeSet.of(runs.getFirst()), rowCounts);
         for (int index = 0; index < intervals.size(); index++) {
             KeyRange interval = intervals.get(index);
-            assertThat(rowCounts.get(index)).isEqualTo(interval.equals(runs.getFirst()) ? 0 : rows.stream().filter(row -> interval.contains((Long) row.get(KEY_INDEX))).count());
+            assertThat(rowCounts.get(index))
+                    .isEqualTo(
+                            interval.equals(runs.getFirst())
+                                    ? 0
+                                    : rows.stream()
+                                            .filter(row -> interval.contains((Long) row.get(KEY_INDEX)))
+                                            .count());
         }
     }
 
     private Optional<EncodedBlock> concatenateRuns(Block block, List<KeyRange> runs) {
         ByteWriter slices = new ByteWriter();
         runs.forEach(run -> reader.writeSlices(block, OTHER_INDEXES, run, KeyRangeSet.EMPTY, slices));
-        int rowCount = runs.stream().mapToInt(run -> reader.countRows(block, run, KeyRangeSet.EMPTY)).sum();
-        SliceConcatenator concatenator = new SliceConcatenator(SampleRows.COLUMN_TYPES, KEY_INDEX, KeyRange.ALL, rowCount);
-        return concatenator.addSlices(slices.getBytes(), 0, slices.size()) ? concatenator.encodeBlock(SampleRows.BLOCK_ID) : Optional.empty();
+        int rowCount = runs.stream()
+                .mapToInt(run -> reader.countRows(block, run, KeyRangeSet.EMPTY))
+                .sum();
+        SliceConcatenator concatenator =
+                new SliceConcatenator(SampleRows.COLUMN_TYPES, KEY_INDEX, KeyRange.ALL, rowCount);
+        return concatenator.addSlices(slices.getBytes(), 0, slices.size())
+                ? concatenator.encodeBlock(SampleRows.BLOCK_ID)
+                : Optional.empty();
     }
 }

@@ -1,11 +1,7 @@
 package io.arimadb.worker.chunk;
 
-import com.google.protobuf.ByteString;
-import java.util.Optional;
-import io.arimadb.storage.codec.ByteWriter;
-import io.arimadb.storage.block.SliceConcatenator;
-
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.FetchRowsRequest;
@@ -13,10 +9,13 @@ import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.block.EncodedBlock;
+import io.arimadb.storage.block.SliceConcatenator;
 import io.arimadb.storage.block.SliceSorter;
+import io.arimadb.storage.codec.ByteWriter;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -65,26 +64,31 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
 
     private static EncodedBlock sortRange(
             SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
-        return concatenateSlices(range, slices, types, keyColumnIndex).orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex));
-}
+        return concatenateSlices(range, slices, types, keyColumnIndex)
+                .orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex));
+    }
 
-private static Optional<EncodedBlock> concatenateSlices(SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
- SliceConcatenator concatenator = new SliceConcatenator(types, keyColumnIndex, BlockMessages.fromMessage(range.getKeys()), range.getRowCount());
- ByteWriter buffer = Scratch.acquire().output();
- buffer.reserve(slices.parts().stream().mapToInt(ByteString::size).sum());
- int offset = 0;
- for (ByteString part : slices.parts()) {
-   part.copyTo(buffer.getBytes(), offset);
-   if (!concatenator.addSlices(buffer.getBytes(), offset, part.size())) {
-     return Optional.empty();
-   }
-   offset += part.size();
- }
- return concatenator.encodeBlock(BlockMessages.fromMessage(range.getBlockId()));
-}
+    private static Optional<EncodedBlock> concatenateSlices(
+            SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
+        SliceConcatenator concatenator = new SliceConcatenator(
+                types, keyColumnIndex, BlockMessages.fromMessage(range.getKeys()), range.getRowCount());
+        ByteWriter buffer = Scratch.acquire().output();
+        buffer.reserve(slices.parts().stream().mapToInt(ByteString::size).sum());
+        int offset = 0;
+        for (ByteString part : slices.parts()) {
+            part.copyTo(buffer.getBytes(), offset);
+            if (!concatenator.addSlices(buffer.getBytes(), offset, part.size())) {
+                return Optional.empty();
+            }
+            offset += part.size();
+        }
+        return concatenator.encodeBlock(BlockMessages.fromMessage(range.getBlockId()));
+    }
 
-private static EncodedBlock sortSlices(SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
-Scratch scratch = Scratch.acquire(); SliceSorter sorter = new SliceSorter(
+    private static EncodedBlock sortSlices(
+            SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
+        Scratch scratch = Scratch.acquire();
+        SliceSorter sorter = new SliceSorter(
                 scratch.sorter(),
                 types,
                 keyColumnIndex,
