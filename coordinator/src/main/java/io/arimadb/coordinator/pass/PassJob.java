@@ -21,6 +21,7 @@ final class PassJob implements ChunkJob {
     private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
     private final Handoffs handoffs;
     private final int windowLength;
+    private final HistoryWindow historyWindow;
     private final MergeTree tree;
     /** All chunks below this index are done. */
     private int doneCount;
@@ -30,12 +31,14 @@ final class PassJob implements ChunkJob {
             ChunkSequence sequence,
             Handoffs handoffs,
             int windowLength,
+            HistoryWindow historyWindow,
             MergeTree tree,
             Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.handoffs = handoffs;
         this.windowLength = windowLength;
+        this.historyWindow = historyWindow;
         this.tree = tree;
         this.requestFactory = requestFactory;
     }
@@ -53,21 +56,21 @@ final class PassJob implements ChunkJob {
                 directExecutor());
     }
 
-    /** The windows run one after another. */
     @Override
     public List<Integer> selectRunnable(List<Integer> indexes) {
+        List<Integer> candidates = selectCandidates(indexes);
+        return historyWindow.admitRuns(candidates, doneCount, this::isDone);
+    }
+
+    /** The windows run one after another. One worker that had all of the chunks could run the most of them. */
+    @Override
+    public List<Integer> selectCandidates(List<Integer> indexes) {
         while (isDone(doneCount)) {
             doneCount++;
         }
         return handoffs.selectRunnable(indexes.stream()
                 .filter(index -> index / windowLength <= doneCount / windowLength)
                 .toList());
-    }
-
-    /** One worker that had all of the chunks could run the most of them. */
-    @Override
-    public List<Integer> selectCandidates(List<Integer> indexes) {
-        return selectRunnable(indexes);
     }
 
     /** Takes all nodes or none, since a node may have started from the state that another ended with. */

@@ -11,6 +11,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -47,8 +48,8 @@ import java.util.stream.IntStream;
 public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, ChunkSequence sequence, long epoch) {
     private static final AtomicLong PASS_SEQUENCE = new AtomicLong();
 
-    /** A summary's history of at least this length goes from worker to worker. The coordinator caches shorter ones. */
-    private static final int MIN_PEER_HISTORY_LENGTH = Integer.getInteger("arimadb.minPeerHistoryLength", 1 << 13);
+    /** A history of at least this length goes from worker to worker. The coordinator caches shorter ones. */
+    static final int MIN_PEER_HISTORY_LENGTH = Integer.getInteger("arimadb.minPeerHistoryLength", 1 << 13);
 
     /** One result for each task of a pass. */
     public record PassResult(List<TaskResult> results, PassReport report) {}
@@ -72,14 +73,21 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
         // Each chunk gets one attempt with peer reads. After that, the coordinator's reads cope with any failure.
         Set<Integer> peerReadIndexes = ConcurrentHashMap.newKeySet();
-        IntPredicate readsFromPeers = index -> tasks.getFirst().task().isSummary() && peerReadIndexes.add(index);
+        int historyLength = getHistoryLength(tasks);
+        HistoryWindow historyWindow =
+                new HistoryWindow(index -> tasks.getFirst().task().isEvaluation()
+                        && historyLength >= MIN_PEER_HISTORY_LENGTH
+                        && (peerReadIndexes.contains(index)
+                                || findPeerReads(sequence.getFirstRowIndex(index), historyLength)
+                                        .isEmpty()));
         PassJob job = new PassJob(
                 passId,
                 sequence,
                 handoffs,
                 windowLength,
+                historyWindow,
                 tree,
-                indexes -> createRequest(tasks, handoffs, indexes, readsFromPeers));
+                indexes -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {
@@ -171,11 +179,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     private ListenableFuture<ProcessChunksRequest.Builder> createRequest(
             List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes, IntPredicate readsFromPeers) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
-        int historyLength = 0;
-        for (PassTask task : tasks) {
-            request.addTasks(TaskMessages.toMessage(task.task()));
-            historyLength = Math.max(historyLength, task.task().historyLength());
-        }
+        tasks.forEach(task -> request.addTasks(TaskMessages.toMessage(task.task())));
+        int historyLength = getHistoryLength(tasks);
         List<ListenableFuture<ChunkItem>> items = new ArrayList<>();
         long byteCount = 0;
         int previousIndex = -1;
@@ -205,6 +210,20 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             previousIndex = index;
         }
         return Futures.transform(Scheduler.collectResults(items), request::addAllItems, directExecutor());
+    }
+
+    private static int getHistoryLength(List<PassTask> tasks) {
+        return tasks.stream()
+                .mapToInt(task -> getHistoryLength(task.task()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Rounds an evaluation's long history up, so that evaluations at other coefficients find it in the worker's cache. */
+    static int getHistoryLength(ChunkTask task) {
+        return task.isEvaluation() && task.historyLength() >= MIN_PEER_HISTORY_LENGTH
+                ? IntMath.ceilingPowerOfTwo(task.historyLength())
+                : task.historyLength();
     }
 
     /** Sends the history itself if part of it has no live holder. */

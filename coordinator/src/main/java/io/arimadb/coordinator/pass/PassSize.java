@@ -28,13 +28,16 @@ public record PassSize(long byteCount, int windowLength) {
         int nodeCount = task instanceof SummaryTask summary && summary.format() != null
                 ? 1
                 : IntMath.log2(runLength, RoundingMode.CEILING) + 1;
-        long runBytes = COPY_COUNT * (size.sumBytes() * nodeCount + (long) task.historyLength() * Double.BYTES);
+        long historyBytes = COPY_COUNT * (long) PassRunner.getHistoryLength(task) * Double.BYTES;
+        boolean hasHistoryWindow = task.isEvaluation() && task.historyLength() >= PassRunner.MIN_PEER_HISTORY_LENGTH;
+        long runBytes = COPY_COUNT * size.sumBytes() * nodeCount + (hasHistoryWindow ? 0 : historyBytes);
         int windowLength = Math.max(1, chunkCount);
         while (windowLength > runLength && Math.ceilDiv(windowLength, runLength) * runBytes > targetBytes) {
             windowLength = Math.ceilDiv(windowLength, 2);
         }
         return new PassSize(
                 Math.ceilDiv(windowLength, runLength) * runBytes
+                        + (hasHistoryWindow ? Math.min(chunkCount, HistoryWindow.MAX_HISTORY_COUNT) * historyBytes : 0)
                         + COPY_COUNT * (inputBytes + size.outputBytes())
                         + chunkCount * TaskSize.BYTES_PER_CHUNK,
                 windowLength);

@@ -35,6 +35,7 @@ class PassJobTest {
                 sequence,
                 new Handoffs(List.of()),
                 1,
+                new HistoryWindow(_ -> false),
                 new MergeTree(),
                 _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
@@ -63,6 +64,7 @@ class PassJobTest {
                 sequence,
                 new Handoffs(List.of()),
                 2,
+                new HistoryWindow(_ -> false),
                 new MergeTree(),
                 _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
 

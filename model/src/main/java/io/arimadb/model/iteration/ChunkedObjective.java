@@ -44,6 +44,9 @@ public final class ChunkedObjective implements Objective {
     /** A longer history is a transfer through the coordinator, which must cost less than the pass that it saves. */
     private static final int MAX_TRANSFERRED_HISTORY_LENGTH = 1 << 16;
 
+    /** A history that is folded goes from worker to worker, and takes 4 MiB at this length. */
+    private static final int MAX_FOLDED_HISTORY_LENGTH = 1 << 19;
+
     /** The inputs and outputs of a pass, each as arrays and as messages; the handoffs; and the states of two scans. */
     private static final int STATE_COPY_COUNT = 8;
 
@@ -119,10 +122,9 @@ public final class ChunkedObjective implements Objective {
 
     private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
         RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
-
         if (options.seedStates()
                 && task.recurrence().getPrecision() == Precision.DOUBLE
-                && seededTask.getHistoryLength() <= getMaxHistoryLength()) {
+                && seededTask.getHistoryLength() <= getMaxHistoryLength(seededTask)) {
             Optional<CheckedPass> seededPass = runSeededPass(seededTask);
             if (seededPass.isPresent()) {
                 return seededPass.get();
@@ -143,14 +145,16 @@ public final class ChunkedObjective implements Objective {
                 () -> correctStates(task, groups, predictedStates.orElse(initialStates), predictedStates.isPresent()));
     }
 
-    private long getMaxHistoryLength() {
-        long meanChunkLength = series.getRowCount() / series.getChunkCount();
+    private long getMaxHistoryLength(RecurrenceTask seededTask) {
+        int meanChunkLength = (int) (series.getRowCount() / series.getChunkCount());
         return Math.max(
                 MAX_TRANSFERRED_HISTORY_LENGTH / series.getChunkCount(),
-                Math.clamp(
-                        meanChunkLength / MIN_CHUNK_ROWS_PER_HISTORY_ROW,
-                        CACHED_HISTORY_LENGTH,
-                        LONG_CHUNK_HISTORY_LENGTH));
+                seededTask.foldsHistory(meanChunkLength)
+                        ? Math.clamp(2L * meanChunkLength, CACHED_HISTORY_LENGTH, MAX_FOLDED_HISTORY_LENGTH)
+                        : Math.clamp(
+                                meanChunkLength / MIN_CHUNK_ROWS_PER_HISTORY_ROW,
+                                CACHED_HISTORY_LENGTH,
+                                LONG_CHUNK_HISTORY_LENGTH));
     }
 
     private CheckedPass correctStates(

@@ -1,6 +1,7 @@
 package io.arimadb.model.kernel;
 
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
+import io.arimadb.model.series.TaskResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,6 +34,15 @@ final class BoundaryChecksum {
             }
             sumIndex += 2;
         }
+    }
+
+    /** Returns the result of a chunk that ends before {@code endRowIndex}. Only the last chunk outputs its end state. */
+    static TaskResult finishChunk(RecurrenceTask task, long endRowIndex, double[] endState, double[] sums) {
+        if (endRowIndex == task.seriesRowCount()) {
+            return new TaskResult(sums, List.of(endState));
+        }
+        addState(task, endRowIndex, endState, 1, sums);
+        return new TaskResult(sums, List.of(new double[0]));
     }
 
     static Mismatch measureMismatch(RecurrenceTask task, double[] sums) {

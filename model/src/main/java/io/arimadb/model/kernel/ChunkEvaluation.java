@@ -12,7 +12,6 @@ import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +86,7 @@ public final class ChunkEvaluation {
     /** Advances the tasks' sweeps together, so that each tile is in cache for all but the first. */
     private static List<ChunkEvaluation> convergeLanes(
             ChunkValues values, List<TaskInput> inputs, KernelKind kernelKind) {
-        double[] longestHistory = inputs.stream()
-                .map(TaskInput::history)
-                .max(Comparator.comparingInt(history -> history.length))
-                .orElse(new double[0]);
-        ChunkRows rows = new ChunkRows(values, longestHistory);
+        ChunkRows rows = ChunkRows.createShared(values, inputs);
         List<ChunkEvaluation> evaluations = new ArrayList<>();
         List<LaneIteration> unfinished = new ArrayList<>();
         for (TaskInput input : inputs) {
@@ -136,11 +131,7 @@ public final class ChunkEvaluation {
         double[] endState = rowSweep.getState(0);
         if (task.seeding() == Seeding.CHUNKS) {
             BoundaryChecksum.addState(task, firstRowIndex, startState, -1, sums);
-            long endRowIndex = firstRowIndex + rows.getRowCount();
-            if (endRowIndex < task.seriesRowCount()) {
-                BoundaryChecksum.addState(task, endRowIndex, endState, 1, sums);
-                return new TaskResult(sums, List.of(new double[0]));
-            }
+            return BoundaryChecksum.finishChunk(task, firstRowIndex + rows.getRowCount(), endState, sums);
         }
         return new TaskResult(sums, List.of(task.encodeChunkOutput(endState, recurrenceSums)));
     }

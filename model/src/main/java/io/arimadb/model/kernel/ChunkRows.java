@@ -6,9 +6,12 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.DifferencedRows.Format;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A chunk's values, preceded at negative row indexes by its history, and before that by zeros. */
@@ -16,10 +19,21 @@ final class ChunkRows {
     private final ChunkValues values;
     private final double[] history;
     private final Map<Format, DifferencedRows> lanesByFormat = new HashMap<>();
+    private final Map<Format, DifferencedRows> singleLanesByFormat = new HashMap<>();
 
     ChunkRows(ChunkValues values, double[] history) {
         this.values = values;
         this.history = history;
+    }
+
+    /** Returns the rows with the longest history of {@code inputs}. */
+    static ChunkRows createShared(ChunkValues values, List<TaskInput> inputs) {
+        return new ChunkRows(
+                values,
+                inputs.stream()
+                        .map(TaskInput::history)
+                        .max(Comparator.comparingInt(history -> history.length))
+                        .orElse(new double[0]));
     }
 
     /** Returns this instance unless its history differs, as it does for a snapshot with other rows before the chunk. */
@@ -55,15 +69,22 @@ final class ChunkRows {
                 format, _ -> new DifferencedRows(this::readLanes, LANE_COUNT, getLaneLength(), format));
     }
 
+    /** As {@link #getLanes} for the rows in their order. */
+    DifferencedRows getSingleLane(Format format) {
+        return singleLanesByFormat.computeIfAbsent(format, this::createSingleLane);
+    }
+
     DifferencedRows createSingleLane(Format format) {
         return new DifferencedRows(this::readRows, 1, getRowCount(), format);
     }
 
     private void readRows(long firstRow, int rowCount, double[] target) {
         int historyCount = Math.clamp(-firstRow, 0, rowCount);
-        for (int i = 0; i < historyCount; i++) {
-            int historyIndex = history.length + (int) firstRow + i;
-            target[i] = historyIndex < 0 ? 0 : history[historyIndex];
+        int zeroCount = Math.clamp(-firstRow - history.length, 0, historyCount);
+        Arrays.fill(target, 0, zeroCount, 0);
+        if (zeroCount < historyCount) {
+            System.arraycopy(
+                    history, history.length + (int) firstRow + zeroCount, target, zeroCount, historyCount - zeroCount);
         }
         if (historyCount < rowCount) {
             double[] rows = values.readValues((int) firstRow + historyCount, rowCount - historyCount);

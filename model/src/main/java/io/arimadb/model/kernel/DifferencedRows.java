@@ -71,8 +71,8 @@ final class DifferencedRows {
             maxLag = Math.max(maxLag, lag);
             long tileCount = 1 + (long) MIN_STEPS_PER_LAG * (maxLag + totalDifferenceLag) / MAX_TILE_LENGTH;
             blockFirstStep = firstStep - maxLag;
-            blockEndStep = Math.min(
-                    sourceStepCount, (Math.floorDiv(firstStep, MAX_TILE_LENGTH) + tileCount) * MAX_TILE_LENGTH);
+            long tileEndStep = (Math.floorDiv(firstStep, MAX_TILE_LENGTH) + tileCount) * MAX_TILE_LENGTH;
+            blockEndStep = Math.min(sourceStepCount, Math.max(tileEndStep, firstStep + stepCount));
             readBlock();
         }
         return (int) (firstStep - blockFirstStep) * laneCount;

@@ -9,7 +9,10 @@ import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -76,6 +79,11 @@ public record RecurrenceTask(
         return getConditioningRowCount() + (seeding == Seeding.CHUNKS ? decayLength : 0);
     }
 
+    /** Returns whether chunks of {@code rowCount} rows seed their lanes in a few operations for each row of the history. */
+    public boolean foldsHistory(int rowCount) {
+        return FoldedEvaluation.supportsChunks(this, rowCount);
+    }
+
     /** Returns the number of doubles in the output of a chunk that starts at {@code firstRowIndex}. */
     public int getChunkOutputLength(long firstRowIndex) {
         return selectGraph(firstRowIndex).getStateLength()
@@ -107,7 +115,17 @@ public record RecurrenceTask(
 
     @Override
     public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
-        return ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.TIERED);
+        Map<Boolean, List<TaskInput>> inputsByIsFolded = inputs.stream()
+                .collect(Collectors.partitioningBy(input -> FoldedEvaluation.supportsInput(chunk, input)));
+        Iterator<TaskResult> folded = FoldedEvaluation.evaluateTasks(
+                        chunk, inputsByIsFolded.getOrDefault(true, List.of()), KernelKind.TIERED)
+                .iterator();
+        Iterator<TaskResult> others = ChunkEvaluation.evaluateTasks(
+                        chunk, inputsByIsFolded.getOrDefault(false, List.of()), KernelKind.TIERED)
+                .iterator();
+        return inputs.stream()
+                .map(input -> (FoldedEvaluation.supportsInput(chunk, input) ? folded : others).next())
+                .toList();
     }
 
     @Override
@@ -120,7 +138,9 @@ public record RecurrenceTask(
         // Each signal has a window, in every lane and in the single lane that runs the remaining rows.
         long windowLength = 2L * Arrays.stream(graph.maxLags()).sum()
                 + (long) graph.getSignalCount() * graph.getTileLength(ChunkValues.LANE_COUNT);
-        long laneLength = windowLength + (long) LANE_STATE_COPY_COUNT * graph.getStateLength();
+        long laneLength = windowLength
+                + FoldedEvaluation.estimateWorkingLength(this)
+                + (long) LANE_STATE_COPY_COUNT * graph.getStateLength();
         return TaskSize.ofDoubles(
                 getPassSumCount() + 1,
                 (long) getChunkOutputLength(0) * (seeding == Seeding.CHUNKS ? 1 : outputCount),

@@ -17,6 +17,7 @@ import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.kernel.ChunkMomentsTask;
+import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
@@ -26,6 +27,7 @@ import io.arimadb.model.optimizer.RowIteration;
 import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import io.arimadb.model.series.ChunkChain;
 import io.arimadb.model.series.ChunkGroups;
+import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
@@ -303,6 +305,75 @@ class ChunkedObjectiveTest {
                 1e-10);
         assertThat(mismatches).hasSize(2);
         assertThat(mismatches.getFirst()).isBetween(1e-6, 1e-2);
+    }
+
+    static Stream<Arguments> listFoldedCases() {
+        return Stream.of(
+                createCase("(2,0,1)(1,0,1)[48](0,1,1)[336]", 1e-11, 1.74, -0.746, -0.56, 0.91, -0.3, -0.94),
+                createCase("(0,0,0)(0,0,1)[48](0,1,1)[336]", 1e-11, 0.3, -0.26),
+                createCase("(1,1,2)(1,0,1)[7]", 1e-11, 0.5, 0.3, -0.2, 0.4, 0.965, 0.3),
+                createCase("(0,0,0)(0,1,1)[48]", 1e-11, -0.96),
+                createCase("(1,0,0)(0,0,1)[12](2,0,0)[100]", 1e-11, 0.5, -0.96, 0.2, 0.1, -0.2));
+    }
+
+    /** The first chunk and the short ones are not folded, so their states check those of the others. */
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listFoldedCases")
+    void seasonalRootThatOutlastsALaneTakesOnePassWithoutStates(Order order, double tolerance, double[] coefficients) {
+        int[] rowCounts = {250_001, 300_007, 90, 280_000, 400_013, 1000};
+        double[] values = generateNoise(Arrays.stream(rowCounts).sum());
+        LocalSeries rows = LocalSeries.ofChunks(MemorySegment.ofArray(values), rowCounts);
+        Evaluation expected = evaluateSequentially(values, order, coefficients);
+        for (DerivativeOrder derivativeOrder : DerivativeOrder.values()) {
+            List<RecurrenceTask> tasks = new ArrayList<>();
+            InterceptedSeries series = new InterceptedSeries(rows, (task, chunkInputs) -> {
+                tasks.add((RecurrenceTask) task);
+                return rows.runTask(task, chunkInputs);
+            });
+            Objective objective = new ChunkedObjective(series, order, FitOptions.DEFAULT, PassListener.NONE);
+
+            assertClose(objective.evaluate(coefficients, derivativeOrder), expected, tolerance);
+            assertThat(tasks).singleElement().matches(task -> task.foldsHistory(280_000));
+        }
+    }
+
+    @Test
+    void foldedTasksGiveTheSameBitsAloneAndTogether() {
+        double[] values = generateNoise(600_005);
+        ChunkValues chunk = ChunkValues.copyOf(Arrays.copyOfRange(values, 300_000, values.length));
+        List<TaskInput> inputs = Stream.concat(listFoldedCases(), listCases().limit(4))
+                .map(Arguments::get)
+                .map(arguments -> new Recurrence((Order) arguments[0], (double[]) arguments[2], GRADIENT))
+                .map(recurrence -> RecurrenceTask.of(recurrence, values.length, Seeding.CHUNKS))
+                .map(task -> new TaskInput(
+                        task,
+                        300_000,
+                        Arrays.copyOfRange(values, 300_000 - task.historyLength(), 300_000),
+                        new double[0]))
+                .toList();
+
+        List<TaskResult> together = ChunkOperations.execute(chunk, inputs);
+
+        for (int i = 0; i < inputs.size(); i++) {
+            TaskResult alone = inputs.get(i).task().execute(chunk, inputs.get(i));
+            assertThat(together.get(i).sums()).containsExactly(alone.sums());
+            assertThat(together.get(i).chunkOutputs().getFirst())
+                    .containsExactly(alone.chunkOutputs().getFirst());
+        }
+    }
+
+    @Test
+    void wrongFoldedSeedsFailTheBoundaryCheck() {
+        LocalSeries series = LocalSeries.of(generateNoise(200_000), 4);
+        Recurrence recurrence = new Recurrence(Order.parse("(0,0,0)(0,0,1)[12]"), new double[] {-0.9}, GRADIENT);
+        // Folding 200 periods leaves an error of 0.9^200 = 7e-10 in the residuals.
+        RecurrenceTask task =
+                new RecurrenceTask(recurrence, series.getRowCount(), 12 * 200, Seeding.CHUNKS, Output.SUMS);
+
+        assertThat(task.foldsHistory(50_000)).isTrue();
+        assertThat(task.measureSeedMismatch(series.runTask(task, List.of()).sums())
+                        .relative())
+                .isBetween(1e-10, 1e-6);
     }
 
     @Test

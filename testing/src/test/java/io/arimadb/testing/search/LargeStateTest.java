@@ -13,7 +13,9 @@ import io.arimadb.model.series.LocalSeries;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.io.IOException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,43 @@ class LargeStateTest {
                 assertThat(Doubles.toArray(fit.estimates()))
                         .containsExactly(
                                 local.getArCoefficients(0)[0], local.getMaCoefficients(0)[0], local.getLogLikelihood());
+            }
+        }
+    }
+
+    /** The seasonal root needs about 17,000 rows of history, which the first chunk of each worker reads from a peer. */
+    @Test
+    void foldedSeedsGiveTheBitsOfOneProcessInOnePassWithAWorkerLost() throws IOException, SQLException {
+        int chunkRowCount = 1 << 14;
+        int chunkCount = 12;
+        Readings readings = SearchSession.generateReadings(chunkCount * chunkRowCount);
+        double[] values = readings.values();
+        for (int row = values.length - 1; row >= 24; row--) {
+            values[row] -= 0.95 * values[row - 24];
+        }
+        Order order = Order.parse("(2,1,0)(0,0,1)[24]");
+        FittedModel local =
+                Estimator.fit(LocalSeries.of(values, chunkCount), order, FitOptions.DEFAULT, FitListener.NONE);
+        try (var cluster = ProcessCluster.start(1, 3, chunkRowCount);
+                var session = new SearchSession(cluster.connect(), "folded_seeds")) {
+            session.loadShuffled(readings, 1);
+
+            List<Fit> fits = new ArrayList<>(session.runSearch(order.toString()));
+            fits.addAll(session.runSearch(order.toString()));
+            cluster.getWorkers().get(1).kill();
+            fits.addAll(session.runSearch(order.toString()));
+
+            fits.getFirst().assertMatchesSequentialFit(values, chunkRowCount, FitOptions.DEFAULT);
+            for (Fit fit : fits) {
+                assertThat(Doubles.toArray(fit.estimates()))
+                        .containsExactly(
+                                Doubles.concat(local.getArCoefficients(0), new double[] {local.getLogLikelihood()}));
+            }
+            try (var statement = session.connection().createStatement()) {
+                ResultSet rows = statement.executeQuery(
+                        "SELECT count(*), count(DISTINCT (fit_id, iteration)) FROM arima_iterations");
+                rows.next();
+                assertThat(rows.getInt(1)).as("passes").isPositive().isEqualTo(rows.getInt(2));
             }
         }
     }

@@ -143,7 +143,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     private ProcessChunksResponse computeResponse(ProcessChunksRequest request, MemoryBudget.Reservation reservation) {
-        return PeerHistories.addHistories(peers, request)
+        return PeerHistories.addHistories(peers, statistics, request)
                 .map(completed -> new ChunkProcessor(store, statistics, executor, blockWriter, completed)
                         .process(reservation, budget.getMaxShareBytes() / 2))
                 .orElseGet(() -> ProcessChunksResponse.newBuilder()

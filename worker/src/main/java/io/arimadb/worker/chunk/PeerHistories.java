@@ -2,6 +2,7 @@ package io.arimadb.worker.chunk;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.PeerRead;
@@ -22,16 +23,23 @@ final class PeerHistories {
     private PeerHistories() {}
 
     /** Returns {@code request} with its histories, or nothing if a peer did not supply one. */
-    static Optional<ProcessChunksRequest> addHistories(ChunkClient peers, ProcessChunksRequest request) {
+    static Optional<ProcessChunksRequest> addHistories(
+            ChunkClient peers, BudgetedCache cache, ProcessChunksRequest request) {
         if (request.getItemsList().stream().allMatch(item -> item.getPass().getHistoryReadsCount() == 0)) {
             return Optional.of(request);
         }
         ProcessChunksRequest.Builder completed = request.toBuilder();
         for (ChunkItem.Builder item : completed.getItemsBuilderList()) {
             for (PeerRead read : item.getPass().getHistoryReadsList()) {
-                Optional<ByteString> values = readValues(peers, request.getQueueKey(), read);
+                Optional<ByteString> values = cache.findValue(read.getItem())
+                        .map(ByteString.class::cast)
+                        .or(() -> readValues(peers, request.getQueueKey(), read));
                 if (values.isEmpty()) {
                     return Optional.empty();
+                }
+                // Every evaluation reads its history again. A summary's result is cached instead.
+                if (request.getPartialSumsCount() == 0) {
+                    cache.getValue(read.getItem(), values.get().size(), values::get);
                 }
                 item.getPassBuilder().setHistory(item.getPass().getHistory().concat(values.get()));
             }
