@@ -29,11 +29,24 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
         return new FilterEnergies(new double[ROOT_COUNT], new double[ROOT_COUNT], new double[ROOT_COUNT]);
     }
 
-    public static FilterEnergies fromArray(double[] array) {
-        return new FilterEnergies(
-                Arrays.copyOfRange(array, 0, ROOT_COUNT),
-                Arrays.copyOfRange(array, ROOT_COUNT, 2 * ROOT_COUNT),
-                Arrays.copyOfRange(array, 2 * ROOT_COUNT, 3 * ROOT_COUNT));
+    /** Reads the {@link #encodeRange} with which {@code sums} ends. */
+    public static FilterEnergies decodeRange(double[] sums) {
+        return new FilterEnergies(readPart(sums, 0), readPart(sums, 1), readPart(sums, 2));
+    }
+
+    /** Runs every filter on {@code values}. The half energy follows from the output's energy, whose terms do not cancel. */
+    public static FilterEnergies filterRows(double[] values) {
+        FilterEnergies result = createEmpty();
+        for (int row = 0; row < values.length; row++) {
+            result.filterRow(values[row], values[values.length - 1 - row]);
+        }
+        for (int node = 0; node < ROOT_COUNT; node++) {
+            double distance = DISTANCES[node];
+            double nextOutput = result.tails[node] - distance * result.tails[node];
+            result.halfEnergies[node] =
+                    (distance * (2 - distance) * result.halfEnergies[node] + nextOutput * nextOutput) / 2;
+        }
+        return result;
     }
 
     /** Returns {@code 1 - r}, which falls with {@code node}. */
@@ -53,12 +66,15 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
         return Doubles.concat(halfEnergies, heads, tails, powers);
     }
 
-    /** Returns the {@link #encodeRange} of two adjacent ranges from that of each. */
-    public static double[] concatenateRanges(double[] earlier, double[] later) {
-        FilterEnergies total = fromArray(earlier);
-        double[] powers = Arrays.copyOfRange(earlier, 3 * ROOT_COUNT, RANGE_LENGTH);
-        total.append(fromArray(later), powers, Arrays.copyOfRange(later, 3 * ROOT_COUNT, RANGE_LENGTH));
-        return total.encodeRange(powers);
+    /** Combines the sums of two adjacent ranges. Each ends with an {@link #encodeRange}, and the elements before that add up. */
+    public static double[] combineSums(double[] earlier, double[] later) {
+        int offset = earlier.length - RANGE_LENGTH;
+        double[] sums = new double[offset];
+        Arrays.setAll(sums, i -> earlier[i] + later[i]);
+        FilterEnergies total = decodeRange(earlier);
+        double[] powers = readPart(earlier, 3);
+        total.append(decodeRange(later), powers, readPart(later, 3));
+        return Doubles.concat(sums, total.encodeRange(powers));
     }
 
     /**
@@ -75,5 +91,19 @@ public record FilterEnergies(double[] halfEnergies, double[] heads, double[] tai
             tails[node] = next.tails[node] + nextPowers[node] * tails[node];
             powers[node] *= nextPowers[node];
         }
+    }
+
+    /** The heads take the rows in reverse order. */
+    private void filterRow(double value, double mirroredValue) {
+        for (int node = 0; node < ROOT_COUNT; node++) {
+            heads[node] += mirroredValue - DISTANCES[node] * heads[node];
+            tails[node] += value - DISTANCES[node] * tails[node];
+            halfEnergies[node] += tails[node] * tails[node];
+        }
+    }
+
+    private static double[] readPart(double[] sums, int partIndex) {
+        int start = sums.length - RANGE_LENGTH + partIndex * ROOT_COUNT;
+        return Arrays.copyOfRange(sums, start, start + ROOT_COUNT);
     }
 }

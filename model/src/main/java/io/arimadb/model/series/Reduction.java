@@ -6,7 +6,7 @@ public enum Reduction {
     SUM(0),
     /** Addition of {@link FixedPoint} values, which is exact, so any adjacent ranges can merge. */
     FIXED_POINT_SUM(1),
-    /** {@link FilterEnergies#concatenateRanges}. */
+    /** {@link FilterEnergies#combineSums}. */
     FILTER_ENERGIES(2);
 
     private final int code;
@@ -33,7 +33,7 @@ public enum Reduction {
         return switch (this) {
             case SUM -> addElements(earlier, later);
             case FIXED_POINT_SUM -> FixedPoint.addElements(earlier, later);
-            case FILTER_ENERGIES -> FilterEnergies.concatenateRanges(earlier, later);
+            case FILTER_ENERGIES -> FilterEnergies.combineSums(earlier, later);
         };
     }
 

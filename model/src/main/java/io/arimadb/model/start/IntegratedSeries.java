@@ -7,7 +7,7 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.EnergyTask;
+import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.model.summary.SeriesSummary;
 import io.arimadb.model.summary.SeriesSummary.Decomposition;
 import io.arimadb.model.summary.SeriesSummary.Interior;
@@ -143,7 +143,7 @@ final class IntegratedSeries {
 
     /** Filtering the padded differences by {@code 1 / (1 - r B)} gives each sum of {@code w}, times a power of {@code 1 - r}. */
     private FilterEnergies computeEnergies() {
-        FilterEnergies centered = EnergyTask.getEnergies(series, furtherDifferencing);
+        FilterEnergies centered = FirstLevelSums.getEnergies(series, furtherDifferencing);
         double center = differences.getCenter();
         long count = differences.getRowCount();
         FilterEnergies result = FilterEnergies.createEmpty();

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.EnergyTask;
+import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.function.Supplier;
 
@@ -23,7 +23,7 @@ record ModalStatistics(
         return new ModalStatistics(
                 summary,
                 summary.getProducts(),
-                Suppliers.memoize(() -> EnergyTask.getEnergies(series, differencing)),
+                Suppliers.memoize(() -> FirstLevelSums.getEnergies(series, differencing)),
                 0);
     }
 }

@@ -69,6 +69,30 @@ final class BlockTransform {
         }
     }
 
+    /** Adds {@code |spectrum|^2}, the spectrum of a block's products with itself. */
+    static void addPower(double[] spectrum, double[] sums) {
+        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            for (int index = lane; index < sums.length; index += STRIDE) {
+                DoubleVector real = DoubleVector.fromArray(SPECIES, spectrum, index);
+                DoubleVector imag = DoubleVector.fromArray(SPECIES, spectrum, index + LANE_COUNT);
+                real.fma(real, imag.mul(imag))
+                        .add(DoubleVector.fromArray(SPECIES, sums, index))
+                        .intoArray(sums, index);
+            }
+        }
+    }
+
+    /** Returns {@code i (correlation - power)}, the spectrum of the products with the predecessors from lag {@code n} on. */
+    static double[] extractLaterLags(double[] correlation, double[] power) {
+        double[] spectrum = new double[correlation.length];
+        for (int position = 0; position < spectrum.length / 2; position++) {
+            int index = BatchedFft.getRealIndex(position);
+            spectrum[index] = -correlation[index + LANE_COUNT];
+            spectrum[index + LANE_COUNT] = correlation[index] - power[index];
+        }
+        return spectrum;
+    }
+
     /** Writes the first {@code lagCount} products of the spectrum {@code sums}, which it overwrites, to {@code products}. */
     void invertCorrelation(double[] sums, double[] products, int lagCount) {
         fft.transformReversed(sums);

@@ -10,8 +10,6 @@ import jdk.incubator.vector.DoubleVector;
 
 /** A chunk's differenced values minus a center. Rows before {@link #getFirstRow} read as zero. */
 final class CenteredChunk {
-    /** The center only prevents cancellation, so the mean of a sample is close enough. */
-    private static final int CENTER_SAMPLE_SIZE = 1024;
 
     /** Both fit in the level 1 cache. */
     private static final int TILE_LENGTH = 256;
@@ -24,21 +22,12 @@ final class CenteredChunk {
     private final int firstRow;
     private final double center;
 
-    /** Centers the chunk on a sample of its own values. */
-    CenteredChunk(ChunkValues values, double[] history, Differencing differencing) {
-        this(values, history, differencing, Double.NaN);
-    }
-
     CenteredChunk(ChunkValues values, double[] history, Differencing differencing, double center) {
         differenced = new DifferencedChunk(values, history, differencing.periods());
         endRow = values.getRowCount();
         laneLength = values.getLaneLength();
         firstRow = Math.min(differencing.getLag() - history.length, endRow);
-        int sampleSize = Math.min(endRow - Math.max(firstRow, 0), CENTER_SAMPLE_SIZE);
-        this.center = Double.isNaN(center)
-                ? LagSequences.sum(differenced.readRows(endRow - sampleSize, sampleSize), 0, sampleSize)
-                        / Math.max(sampleSize, 1)
-                : center;
+        this.center = center;
     }
 
     /** Returns the first row that has a differenced value; it is negative if the history has some. */
@@ -52,10 +41,6 @@ final class CenteredChunk {
 
     int getLaneLength() {
         return laneLength;
-    }
-
-    double getCenter() {
-        return center;
     }
 
     /** Returns the rows from {@code start} up to {@code end}. */

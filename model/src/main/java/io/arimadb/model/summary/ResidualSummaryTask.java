@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The sums are {@link ChunkSummary#shiftTo} of the residuals from {@code firstRowIndex} on. A chunk's input is the residuals
+ * The sums are the {@link LaggedProducts} of the residuals from {@code firstRowIndex} on. A chunk's input is the residuals
  * that precede it, followed by its start state.
  */
 public record ResidualSummaryTask(RecurrenceTask planTask, int firstRowIndex, int lagCount, double center)
@@ -34,11 +34,11 @@ public record ResidualSummaryTask(RecurrenceTask planTask, int firstRowIndex, in
         double[] residuals = ChunkEvaluation.computeResiduals(
                 chunk, new TaskInput(planTask, input.firstRowIndex(), input.history(), startState));
         int start = Math.clamp(firstRowIndex - input.firstRowIndex(), 0, chunk.getRowCount());
-        ChunkSummary summary = ChunkSummary.compute(
+        double[] sums = LaggedProducts.compute(
                 Arrays.copyOfRange(residuals, start, residuals.length),
                 Arrays.copyOf(chunkInput, historyCount),
-                Differencing.NONE,
+                center,
                 lagCount);
-        return new TaskResult(summary.shiftTo(center), List.of(new double[0]));
+        return new TaskResult(sums, List.of(new double[0]));
     }
 }

@@ -18,7 +18,7 @@ import java.util.function.DoubleFunction;
  */
 public final class SeriesSummary {
     /** The lag counts that fits use. They are few, so that orders and searches share them. */
-    public static final List<Integer> LEVELS = List.of(1 << 10, 1 << 14, 1 << 18);
+    public static final List<Integer> LEVELS = List.of(FirstLevel.LAG_COUNT, 1 << 14, 1 << 18);
 
     /** Below this many rows per lag, evaluating the rows themselves is no slower than evaluating their summary. */
     public static final int MIN_ROWS_PER_LAG = 4;
@@ -60,7 +60,7 @@ public final class SeriesSummary {
         double[] readValues(long firstRowIndex, int count);
     }
 
-    /** @param sumProducts given a center, returns the total of {@link ChunkSummary#shiftTo} over the series */
+    /** @param sumProducts given a center, returns the {@link LaggedProducts} of the series */
     SeriesSummary(
             ValueReader reader,
             long undifferencedRowCount,
@@ -79,7 +79,8 @@ public final class SeriesSummary {
         center = chooseCenter(head);
         centeredHead = center == 0 ? head : subtractCenter(head);
         reversedTail = LagSequences.reverse(subtractCenter(tail));
-        double[] sums = whole ? ChunkSummary.compute(head, head.length).shiftTo(center) : sumProducts.apply(center);
+        double[] sums =
+                whole ? LaggedProducts.compute(head, new double[0], center, head.length) : sumProducts.apply(center);
         products = Arrays.copyOf(sums, sums.length - 1);
         centeredSum = sums[products.length];
     }
@@ -87,7 +88,7 @@ public final class SeriesSummary {
     /** Returns the summary that all fits of {@code series} share. Chunks cache their parts of it across versions. */
     public static SeriesSummary of(ChunkedSeries series, Differencing differencing, int lagCount) {
         DoubleFunction<double[]> sumProducts = center -> lagCount <= LEVELS.getFirst()
-                ? SummaryTask.sumProducts(series, differencing, lagCount, center)
+                ? FirstLevelSums.getProducts(series, differencing, lagCount, center)
                 : SummaryTask.sumLongProducts(
                         series, differencing, lagCount, of(series, differencing, LEVELS.getFirst()));
         boolean whole = isHeldWhole(series.getRowCount() - differencing.getLag(), lagCount);
@@ -191,7 +192,7 @@ public final class SeriesSummary {
     private Decomposition decompose(int lagCount) {
         double[] edges = Doubles.concat(
                 Arrays.copyOf(head, lagCount), Arrays.copyOfRange(tail, tail.length - lagCount, tail.length));
-        double[] edgeSums = ChunkSummary.compute(edges, lagCount).shiftTo(center);
+        double[] edgeSums = LaggedProducts.compute(edges, new double[0], center, lagCount);
         double[] interiorProducts = new double[lagCount];
         Arrays.setAll(interiorProducts, lag -> products[lag] - edgeSums[lag]);
         return new Decomposition(

@@ -5,6 +5,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.series.FixedPoint;
 import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.StatisticKey;
@@ -16,9 +17,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chunk task that sums the lagged products of the differenced values minus {@code center}.
+ * The chunk task that sums the lagged products of the differenced values minus {@code center}. The first level has the layout of
+ * {@link FirstLevel#compute}.
  *
- * @param format that of the sums, which then merge in any order; null for the first level, where no bound is known yet
+ * @param format that of the sums, which then merge in any order; null for the first level, where no bound is known yet,
+ *     and whose {@code lagCount} is fixed
  */
 public record SummaryTask(
         Differencing differencing,
@@ -27,21 +30,15 @@ public record SummaryTask(
         @Nullable FixedPoint format) implements ChunkTask {
     private static final int WARM_UP_REPEAT_COUNT = 200;
 
-    private record CacheKey(Differencing differencing, int lagCount, ImmutableDoubleArray history)
+    private record CacheKey(Differencing differencing, double center, ImmutableDoubleArray history)
             implements StatisticKey {
         @Override
         public long estimateBytes() {
-            return (2L * lagCount + history.length()) * Double.BYTES;
+            return ((long) FirstLevel.RESULT_LENGTH + history.length()) * Double.BYTES;
         }
     }
 
-    /** Returns the total of {@link ChunkSummary#shiftTo} over {@code series}. */
-    static double[] sumProducts(ChunkedSeries series, Differencing differencing, int lagCount, double center) {
-        return series.runTask(new SummaryTask(differencing, lagCount, center, null), List.of())
-                .sums();
-    }
-
-    /** As {@link #sumProducts} with the center of {@code firstLevel}, whose energy bounds every product. */
+    /** Returns the {@link LaggedProducts} of {@code series} with the center of {@code firstLevel}, whose energy bounds every product. */
     static double[] sumLongProducts(
             ChunkedSeries series, Differencing differencing, int lagCount, SeriesSummary firstLevel) {
         double energy = firstLevel.getProducts()[0];
@@ -58,17 +55,15 @@ public record SummaryTask(
     /** Summarizes {@code chunk}, of some 40,000 rows, until the JIT compiler has vectorized the loops. */
     public static void warmUpLoops(ChunkValues chunk) {
         for (int i = 0; i < WARM_UP_REPEAT_COUNT; i++) {
-            // In so short a chunk, many lags take the rows, and few the lanes.
-            int lagCount = i % 4 == 0 ? 1 << 12 : 1 << 8;
             Differencing differencing = new Differencing(Collections.nCopies(i % 5 == 0 ? 0 : 1, 1));
-            ChunkSummary.compute(chunk, new double[i % 3 == 0 ? 0 : lagCount], differencing, lagCount);
-            EnergyKernel.compute(new CenteredChunk(chunk, new double[i % 3 == 0 ? 0 : 1], differencing, 0));
+            CenteredChunk centered = new CenteredChunk(chunk, new double[i % 3 == 0 ? 0 : 1 << 12], differencing, 0);
+            var _ = i % 4 == 0 ? LaggedProducts.compute(centered, 1 << 12) : FirstLevel.compute(centered);
         }
     }
 
     @Override
     public int historyLength() {
-        return lagCount - 1 + differencing.getLag();
+        return (format == null ? lagCount : lagCount - 1) + differencing.getLag();
     }
 
     @Override
@@ -78,8 +73,12 @@ public record SummaryTask(
 
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
-        // The history has a value for each lag but one.
-        return TaskSize.ofDoubles(historyLength() + 2L, 0, 10L * historyLength() + rowCount);
+        return format == null
+                ? TaskSize.ofDoubles(
+                        lagCount + 2L + FilterEnergies.RANGE_LENGTH,
+                        0,
+                        FirstLevel.WORKING_VALUE_COUNT + 100L * differencing.getLag())
+                : TaskSize.ofDoubles(historyLength() + 2L, 0, 10L * historyLength() + rowCount);
     }
 
     @Override
@@ -92,10 +91,10 @@ public record SummaryTask(
             return new TaskResult(
                     format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
         }
-        ChunkSummary summary = chunk.memoize(
-                new CacheKey(differencing, lagCount, ImmutableDoubleArray.copyOf(input.history())),
-                ChunkSummary.class,
-                () -> ChunkSummary.compute(chunk, input.history(), differencing, lagCount));
-        return new TaskResult(summary.shiftTo(center), List.of(new double[0]));
+        double[] sums = chunk.memoize(
+                new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),
+                double[].class,
+                () -> FirstLevel.compute(new CenteredChunk(chunk, input.history(), differencing, center)));
+        return new TaskResult(sums, List.of(new double[0]), Reduction.FILTER_ENERGIES);
     }
 }

@@ -4,20 +4,25 @@ import static io.arimadb.model.TestSeries.rescaleValues;
 import static io.arimadb.model.TestSeries.simulateArma22;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.reflect.Reflection;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.series.LocalSeries;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SummaryTest {
@@ -29,7 +34,8 @@ class SummaryTest {
         CenteredChunk chunk = new CenteredChunk(
                 ChunkValues.copyOf(simulateArma22(rowCount, 1)),
                 simulateArma22(historyCount, 2),
-                new Differencing(List.of(1, 100)));
+                new Differencing(List.of(1, 100)),
+                0.25);
         assertThat(LaggedProducts.compute(chunk, lagCount))
                 .containsExactly(LaggedProducts.computeDirectly(chunk, 0, lagCount), within(1e-13 * rowCount));
     }
@@ -45,8 +51,8 @@ class SummaryTest {
                 Differencing.NONE,
                 -3);
 
-        double[] products = LaggedProducts.compute(chunk, lagCount);
-
+        double[] products =
+                lagCount == FirstLevel.LAG_COUNT ? FirstLevel.compute(chunk) : LaggedProducts.compute(chunk, lagCount);
         double[] rows = chunk.readRows(-lagCount, rowCount);
         for (int lag = 0; lag < lagCount; lag += lagCount / 11) {
             DD expected = DD.ZERO;
@@ -66,26 +72,95 @@ class SummaryTest {
         double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
         Differencing differencing = new Differencing(Collections.nCopies(d, 1));
 
-        LocalSeries series = LocalSeries.of(values, chunkCount);
+        assertEnergiesMatchDefinition(values, chunkCount, differencing, node);
+    }
 
-        FilterEnergies energies = EnergyTask.getEnergies(series, differencing);
+    /** The lanes have one block, whole blocks, a last block of one row, and several batches of blocks. */
+    @ParameterizedTest
+    @CsvSource({"8192, 0", "16387, 1", "24584, 2", "300003, 0", "300003, 1"})
+    void energiesOfEveryRootMatchTheirDefinition(int rowCount, int d) {
+        double[] values = rescaleValues(simulateArma22(rowCount, 1), 1, 3);
+        assertEnergiesMatchDefinition(
+                values,
+                1,
+                new Differencing(Collections.nCopies(d, 1)),
+                IntStream.range(0, FilterEnergies.ROOT_COUNT)
+                        .filter(node -> rowCount < 100_000 || node % 13 == 0)
+                        .toArray());
+    }
+
+    @Property(seed = "1", tries = 40)
+    void firstLevelMatchesTheDirectSum(
+            @ForAll @IntRange(min = 1, max = 30_000) int rowCount, @ForAll @IntRange(max = 1125) int historyCount) {
+        CenteredChunk chunk = new CenteredChunk(
+                ChunkValues.copyOf(simulateArma22(rowCount, 1)),
+                simulateArma22(historyCount, 2),
+                new Differencing(List.of(1, 100)),
+                0.25);
+
+        assertThat(Arrays.copyOf(FirstLevel.compute(chunk), FirstLevel.SUM_INDEX + 1))
+                .containsExactly(
+                        LaggedProducts.computeDirectly(chunk, 0, FirstLevel.LAG_COUNT + 1), within(1e-13 * rowCount));
+    }
+
+    /** Integrating the values makes their differences too smooth for the derivation. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "2, 2"})
+    void secondDifferencesReadNoRowsUnlessThatLosesDigits(int integrationCount, int expectedPassCount) {
+        double[] values = simulateArma22(20_000, 1);
+        for (int count = 0; count < integrationCount; count++) {
+            for (int row = 1; row < values.length; row++) {
+                values[row] += values[row - 1];
+            }
+        }
+        LocalSeries local = LocalSeries.of(values, 3);
+        AtomicInteger passCount = new AtomicInteger();
+        ChunkedSeries series = Reflection.newProxy(ChunkedSeries.class, (_, method, arguments) -> {
+            passCount.addAndGet(method.getName().equals("runTask") ? 1 : 0);
+            return method.invoke(local, arguments);
+        });
+        Differencing differencing = new Differencing(List.of(1, 1));
+
+        FirstLevelSums.getEnergies(series, new Differencing(List.of(1)));
+        SeriesSummary summary = SeriesSummary.of(series, differencing, FirstLevel.LAG_COUNT);
+
+        assertThat(passCount).hasValue(expectedPassCount);
+        double[] expected = LaggedProducts.compute(
+                differencing.apply(values), new double[0], summary.getCenter(), FirstLevel.LAG_COUNT);
+        assertThat(Doubles.concat(summary.getProducts(), new double[] {summary.getCenteredSum()}))
+                .containsExactly(expected, within(3e-15 * expected[0]));
+    }
+
+    private static void assertEnergiesMatchDefinition(
+            double[] values, int chunkCount, Differencing differencing, int... nodes) {
+        LocalSeries series = LocalSeries.of(values, chunkCount);
+        FilterEnergies energies = FirstLevelSums.getEnergies(series, differencing);
 
         double center = SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.getFirst())
                 .getCenter();
-        DD root = DD.ONE.subtract(FilterEnergies.getDistance(node));
-        DD power = DD.ONE;
-        DD head = DD.ZERO;
-        DD tail = DD.ZERO;
-        DD halfEnergy = DD.ZERO;
-        for (double value : rescaleValues(differencing.apply(values), 1, -center)) {
-            halfEnergy = halfEnergy.add(tail.multiply(root).add(value / 2).multiply(value));
-            tail = tail.multiply(root).add(value);
-            head = head.add(power.multiply(value));
-            power = power.multiply(root);
+        double[] centered = rescaleValues(differencing.apply(values), 1, -center);
+        for (int node : nodes) {
+            DD root = DD.ONE.subtract(FilterEnergies.getDistance(node));
+            DD power = DD.ONE;
+            DD head = DD.ZERO;
+            DD tail = DD.ZERO;
+            DD halfEnergy = DD.ZERO;
+            double maxHalfEnergy = 0;
+            for (double value : centered) {
+                halfEnergy = halfEnergy.add(tail.multiply(root).add(value / 2).multiply(value));
+                tail = tail.multiply(root).add(value);
+                head = head.add(power.multiply(value));
+                power = power.multiply(root);
+                maxHalfEnergy = Math.max(maxHalfEnergy, halfEnergy.doubleValue());
+            }
+            // The half energies of two chunks can almost cancel, and each has its own rounding error.
+            assertThat(energies.halfEnergies()[node])
+                    .as("node %s", node)
+                    .isCloseTo(
+                            halfEnergy.doubleValue(), within(1e-12 * halfEnergy.doubleValue() + 1e-15 * maxHalfEnergy));
+            assertThat(energies.heads()[node]).isCloseTo(head.doubleValue(), within(1e-13 * values.length));
+            assertThat(energies.tails()[node]).isCloseTo(tail.doubleValue(), within(1e-13 * values.length));
         }
-        assertThat(energies.halfEnergies()[node]).isCloseTo(halfEnergy.doubleValue(), withinPercentage(1e-10));
-        assertThat(energies.heads()[node]).isCloseTo(head.doubleValue(), within(1e-13 * rowCount));
-        assertThat(energies.tails()[node]).isCloseTo(tail.doubleValue(), within(1e-13 * rowCount));
     }
 
     @Test

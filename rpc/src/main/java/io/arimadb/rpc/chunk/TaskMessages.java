@@ -15,7 +15,6 @@ import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
 import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.EnergyTask;
 import io.arimadb.model.summary.ResidualRangeTask;
 import io.arimadb.model.summary.ResidualSummaryTask;
 import io.arimadb.model.summary.SummaryTask;
@@ -54,10 +53,7 @@ public final class TaskMessages {
                             .setFixedPointExponent(task.format().exponent());
                 }
             }
-            case EnergyTask task ->
-                message.getEnergyBuilder()
-                        .addAllDifferencing(task.differencing().periods())
-                        .setCenter(task.center());
+
             case ChunkMomentsTask task -> message.getChunkMomentsBuilder().setDifferenceCount(task.differenceCount());
             case ResidualRangeTask task ->
                 message.getResidualRangeBuilder()
@@ -97,10 +93,7 @@ public final class TaskMessages {
                         task.getCenter(),
                         task.hasFixedPointExponent() ? new FixedPoint(task.getFixedPointExponent()) : null);
             }
-            case ENERGY ->
-                new EnergyTask(
-                        decodeDifferencing(message.getEnergy().getDifferencingList()),
-                        message.getEnergy().getCenter());
+
             case CHUNK_MOMENTS -> new ChunkMomentsTask(message.getChunkMoments().getDifferenceCount());
             case RESIDUAL_RANGE -> {
                 ResidualRangeTaskMessage task = message.getResidualRange();

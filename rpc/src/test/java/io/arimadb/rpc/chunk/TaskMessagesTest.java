@@ -18,7 +18,6 @@ import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
 import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.EnergyTask;
 import io.arimadb.model.summary.ResidualRangeTask;
 import io.arimadb.model.summary.ResidualSummaryTask;
 import io.arimadb.model.summary.SummaryTask;
@@ -42,7 +41,6 @@ class TaskMessagesTest {
                 new SummaryTask(differencing, 64, -0.0, null),
                 new SummaryTask(differencing, 1024, 1.5, new FixedPoint(0)),
                 new SummaryTask(Differencing.NONE, 1024, 1.5, new FixedPoint(-40)),
-                new EnergyTask(differencing, 0.1),
                 new ChunkMomentsTask(2),
                 new ResidualRangeTask(planTask, 1L << 32, 1L << 33, 7),
                 new ResidualSummaryTask(planTask, 51, 20, 0.25),
