@@ -22,6 +22,8 @@ enum Scenario {
             .withSetup("DROP TABLE IF EXISTS overload_wide", createWideTable())),
     MANY_TABLES(new Load(1, _ -> concat(loadTables("overload_many", 215, 100_000), List.of("ROLLBACK")))),
     OPEN_LOADS(new Load(3, index -> loadTables("overload_open" + index, 40, 1_000_000)).withUserPerSession()),
+    /** Each worker with a replica stores and reads 70,000 blocks, which exceeds Linux's default {@code vm.max_map_count}. */
+    MANY_BLOCKS(new Load(70, index -> writeSingleRowBlocks("overload_blocks" + index, 1000))),
     CURSORS(new Load(343, _ -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000))),
     IDLE_CURSORS(new Load(20, _ -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000)).withUserPerSession()),
     FORECAST_CURSORS(new Load(160, _ -> openCursor("SELECT * FROM arima_forecast(:fit, 100000)", 1))
@@ -125,6 +127,19 @@ enum Scenario {
                     "INSERT INTO %s_%d SELECT g, g FROM generate_series(1, %d) g".formatted(prefix, index, rowCount));
         }
         return statements;
+    }
+
+    /** Leaves the transaction open, so that no compaction merges the blocks. It fails if there are too few of them. */
+    private static List<String> writeSingleRowBlocks(String tableName, int blockCount) {
+        // Only the savepoints after the 64th write a small buffer as a block.
+        return List.of(
+                "BEGIN",
+                "CREATE TABLE %s (ts bigint, value float8)".formatted(tableName),
+                "SAVEPOINT s;".repeat(64),
+                "INSERT INTO %s VALUES (1, 1); SAVEPOINT s; RELEASE s;".formatted(tableName).repeat(blockCount),
+                "SELECT value FROM " + tableName,
+                "SELECT 1 / count(*) FROM arimadb_tables WHERE table_name = '%s' AND block_count = %d"
+                        .formatted(tableName, blockCount));
     }
 
     private static String createWideTable() {

@@ -1,5 +1,7 @@
 package io.arimadb.benchmarks.overload;
 
+import java.time.Instant;
+
 import static io.arimadb.benchmarks.overload.OverloadClients.LIGHT_USER;
 import static io.arimadb.benchmarks.overload.OverloadClients.execute;
 import static io.arimadb.benchmarks.overload.OverloadClients.measureMillis;
@@ -102,7 +104,7 @@ final class ScenarioRun {
         outcomes.forEachEntry((outcome, count) -> System.out.printf("    %d x %s%n", count, outcome));
         Predicate<String> isAccepted = switch (scenario) {
             case DISCONNECTIONS -> outcome -> outcome.startsWith("08");
-            case MANY_TABLES, CLEANED_DIRECTORY -> "finished"::equals;
+            case MANY_TABLES, MANY_BLOCKS, CLEANED_DIRECTORY -> "finished"::equals;
             default -> ACCEPTED_OUTCOME.asMatchPredicate();
         };
         if (!outcomes.elementSet().stream().allMatch(isAccepted)) {
@@ -162,7 +164,10 @@ final class ScenarioRun {
         List<Double> netMillis =
                 Lists.transform(periods, period -> toMillis(period) - auditNanos.applyAsLong(period) / 1e6);
         printTimes("the same, less forced collections", netMillis);
-        if (Collections.max(netMillis) > MAX_SEARCH_MILLIS) {
+        double maxMillis = Collections.max(netMillis);
+        long slowestStartNanos = periods.get(netMillis.indexOf(maxMillis)).lowerEndpoint();
+        System.out.println("  the slowest started at " + Instant.now().minusNanos(System.nanoTime() - slowestStartNanos));
+        if (maxMillis > MAX_SEARCH_MILLIS) {
             failures.add("the other user's slowest search took over %.0f ms".formatted(MAX_SEARCH_MILLIS));
         }
     }

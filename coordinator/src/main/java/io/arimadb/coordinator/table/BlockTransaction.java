@@ -57,7 +57,7 @@ final class BlockTransaction implements Transaction {
 
     private record BufferCopy(TableSnapshot table, RowBatch rows) {}
 
-    private record HeldSnapshot(CatalogState state, SnapshotPins pins) {}
+    private record HeldSnapshot(CatalogState state, SnapshotPins.Reader pins) {}
 
     private final Catalog catalog;
     private final BlockClient client;
@@ -199,7 +199,7 @@ final class BlockTransaction implements Transaction {
     public synchronized void holdSnapshot() {
         if (snapshot == null) {
             CatalogState state = catalog.read();
-            snapshot = new HeldSnapshot(state, new SnapshotPins(catalog, state));
+            snapshot = new HeldSnapshot(state, tables.getPins().openReader(state));
             for (TableSnapshot table : state.getTables()) {
                 snapshot.pins().addTable(table.id());
             }
@@ -306,7 +306,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private SnapshotView createView(CatalogState state) {
-        return new SnapshotView(catalog, state, client, (reader, request) -> tables.openScan(user, reader, request));
+        return new SnapshotView(catalog, state, client, tables.getPins().openReader(state), (reader, request) -> tables.openScan(user, reader, request));
     }
 
     private CatalogState previewStatements() {

@@ -45,6 +45,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private final MemoryBudget budget;
     private final IdleMemoryReclaimer reclaimer;
     private final BlockRegistrar registrar;
+    private final SnapshotPins pins;
     private final FairExecutor encoder =
             new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
     private final int writeBudgetBytes = Math.clamp(
@@ -63,6 +64,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         this.placement = placement;
         reclaimer = new IdleMemoryReclaimer(budget);
         registrar = new BlockRegistrar(catalog);
+        pins = new SnapshotPins(catalog);
     }
 
     @Override
@@ -74,6 +76,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     public void close() {
         reclaimer.close();
         registrar.close();
+        pins.close();
         encoder.close();
     }
 
@@ -100,6 +103,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     IdleMemoryReclaimer getReclaimer() {
         return reclaimer;
+    }
+
+    SnapshotPins getPins() {
+        return pins;
     }
 
     BlockRegistrar getRegistrar() {

@@ -17,19 +17,20 @@ final class SnapshotView implements ReadView {
     private final Catalog catalog;
     private final CatalogState state;
     private final BlockClient client;
-    private final SnapshotPins pins;
+    private final SnapshotPins.Reader pins;
     private final BiFunction<TableReader, ScanRequest, RowCursor> scanFactory;
 
     SnapshotView(
             Catalog catalog,
             CatalogState state,
             BlockClient client,
+            SnapshotPins.Reader pins,
             BiFunction<TableReader, ScanRequest, RowCursor> scanFactory) {
         this.scanFactory = scanFactory;
         this.catalog = catalog;
         this.state = state;
         this.client = client;
-        pins = new SnapshotPins(catalog, state);
+        this.pins = pins;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -55,13 +57,46 @@ class GarbageCollectionTest extends MaintenanceTestBase {
                 ReadView view = reader.openView()) {
             long tableId = view.getTable(TABLE).id();
             commit(transaction -> transaction.truncateTable(TABLE));
-            InProcessCluster.waitUntil(() -> cluster.catalog.read().getOpenTransactions().stream()
-                    .anyMatch(open -> open.pinnedTableIds().contains(tableId)));
+            InProcessCluster.waitUntil(() -> isPinned(tableId));
             runRounds(4);
 
             assertThat(readKeys(view)).containsExactly(1L, 2L);
         }
         runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void viewsSharePinsThatCoverTheOldestAndLastUntilAllClose() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 2);
+        try (Transaction reader = cluster.begin()) {
+            try (ReadView oldest = reader.openView()) {
+                oldest.getTable(TABLE);
+                commit(transaction -> transaction.truncateTable(TABLE));
+                insertKeys(3, 4);
+                long firstLogIndex = cluster.catalog.read().getLogIndex();
+                List<ReadView> views = Stream.generate(reader::openView).limit(200).toList();
+                views.forEach(view -> view.getTable(TABLE));
+                // Pins are requested in order of age, so this view's pin follows those of the others.
+                commit(transaction -> transaction.createTable("marker", getTable().schema()));
+                try (ReadView marker = reader.openView()) {
+                    long markerId = marker.getTable("marker").id();
+                    InProcessCluster.waitUntil(() -> isPinned(markerId) && isPinned(getTable().id()));
+                }
+                assertThat(cluster.catalog.read().getLogIndex() - firstLogIndex).isLessThan(30);
+
+                views.forEach(ReadView::close);
+                InProcessCluster.waitUntil(() -> cluster.catalog.read().getOpenTransactions().size() == 1);
+                runRounds(4);
+                assertThat(readKeys(oldest)).containsExactly(1L, 2L);
+            }
+            runRoundsUntil(() -> cluster.listBlocks(1).size() == 1);
+        }
+    }
+
+    private boolean isPinned(long tableId) {
+        return cluster.catalog.read().getOpenTransactions().stream()
+                .anyMatch(open -> open.pinnedTableIds().contains(tableId));
     }
 
     @Test
