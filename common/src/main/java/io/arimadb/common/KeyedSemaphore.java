@@ -1,5 +1,9 @@
 package io.arimadb.common;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -17,5 +21,23 @@ public final class KeyedSemaphore<K> {
     /** Returns {@code key}'s semaphore, which stays the same while it is referenced. */
     public Semaphore getSemaphore(K key) {
         return semaphores.getUnchecked(key);
+    }
+
+    /**
+     * Waits for a permit that is released when it is closed, or after {@code timeout}. So its holder may block on
+     * anything, even on a thread that waits here, without a deadlock.
+     */
+    public Permit acquireExpiringPermit(K key, Duration timeout) {
+        Semaphore semaphore = getSemaphore(key);
+        Blocking.acquire(semaphore, 1);
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        var _ = release.completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS).thenRun(semaphore::release);
+        return () -> release.complete(true);
+    }
+
+    /** Closing it again, or after its timeout, has no effect. */
+    public interface Permit extends AutoCloseable {
+        @Override
+        void close();
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,17 @@ class KeyedSemaphoreTest {
     void anExhaustedKeyDoesNotBlockAnotherKey() {
         assertThat(callWithPermit("ann", () -> callWithPermit("bob", () -> "result")))
                 .isEqualTo("result");
+    }
+
+    @Test
+    void anExpiringPermitIsReleasedOnceByItsTimeoutOrByClosing() {
+        Semaphore semaphore = permits.getSemaphore("ann");
+        KeyedSemaphore.Permit expired = permits.acquireExpiringPermit("ann", Duration.ofMillis(1));
+        try (var _ = permits.acquireExpiringPermit("ann", Duration.ofHours(1))) {
+            expired.close();
+            assertThat(semaphore.availablePermits()).isZero();
+        }
+        assertThat(semaphore.availablePermits()).isOne();
     }
 
     @Test

@@ -24,6 +24,9 @@ enum Scenario {
     OPEN_LOADS(new Load(3, index -> loadTables("overload_open" + index, 40, 1_000_000)).withUserPerSession()),
     /** Each worker with a replica stores and reads 70,000 blocks, which exceeds Linux's default {@code vm.max_map_count}. */
     MANY_BLOCKS(new Load(70, index -> writeSingleRowBlocks("overload_blocks" + index, 1000))),
+    /** One transaction deletes 20,000 scattered keys. */
+    DELETED_KEYS(new Load(1, _ -> List.of(createDelete("overload_deleted")))
+            .withSetup("DROP TABLE IF EXISTS overload_deleted", "SELECT arima_generate('overload_deleted', 20000000, shuffle => true)")),
     CURSORS(new Load(343, _ -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000))),
     IDLE_CURSORS(new Load(20, _ -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000)).withUserPerSession()),
     FORECAST_CURSORS(new Load(160, _ -> openCursor("SELECT * FROM arima_forecast(:fit, 100000)", 1))
@@ -186,6 +189,12 @@ enum Scenario {
         return IntStream.range(100_000, 260_000)
                 .mapToObj(key -> "(%d,%d.%04d)".formatted(key, key, key % 10_000))
                 .collect(joining(",", "INSERT INTO overload_sink VALUES ", ""));
+    }
+
+    private static String createDelete(String tableName) {
+        return IntStream.range(0, 20_000)
+                .mapToObj(index -> Integer.toString(997 * index))
+                .collect(joining(",", "DELETE FROM %s WHERE ts IN (".formatted(tableName), ")"));
     }
 
     private static String createDoublingTables() {

@@ -104,7 +104,7 @@ final class ScenarioRun {
         outcomes.forEachEntry((outcome, count) -> System.out.printf("    %d x %s%n", count, outcome));
         Predicate<String> isAccepted = switch (scenario) {
             case DISCONNECTIONS -> outcome -> outcome.startsWith("08");
-            case MANY_TABLES, MANY_BLOCKS, CLEANED_DIRECTORY -> "finished"::equals;
+            case MANY_TABLES, MANY_BLOCKS, DELETED_KEYS, CLEANED_DIRECTORY -> "finished"::equals;
             default -> ACCEPTED_OUTCOME.asMatchPredicate();
         };
         if (!outcomes.elementSet().stream().allMatch(isAccepted)) {

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.common.Blocking;
+
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
@@ -9,6 +11,9 @@ import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.series.LocalSeries;
 import java.util.List;
+import java.time.Duration;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Has the JIT compile the optimizer before a search needs it. Followers do so too, which shortens a failover. */
@@ -18,6 +23,11 @@ public final class EstimatorWarmUp {
 
     private static final int ROW_COUNT = 20_000;
     private static final int SEARCH_COUNT = 6;
+
+    /** Above this machine load, the compiler threads would delay users' work, so each fit waits {@link #SATURATED_DELAY}. */
+    private static final double SATURATED_CPU_LOAD = 0.85;
+
+    private static final Duration SATURATED_DELAY = Duration.ofMillis(500);
 
     private EstimatorWarmUp() {}
 
@@ -37,9 +47,15 @@ public final class EstimatorWarmUp {
                         new SeriesSpec(ROW_COUNT, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
                 .generateValues(values, ROW_COUNT);
         LocalSeries series = LocalSeries.of(values, 4);
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         for (int i = 0; i < SEARCH_COUNT; i++) {
             Estimator estimator = new Estimator(FitOptions.DEFAULT);
-            OrderList.parse("(0..5,0..2,0..3)").forEach(order -> estimator.fitOrder(series, order, FitListener.NONE));
+            for (var order : OrderList.parse("(0..5,0..2,0..3)")) {
+                if (system.getCpuLoad() > SATURATED_CPU_LOAD) {
+                    Blocking.sleep(SATURATED_DELAY);
+                }
+                estimator.fitOrder(series, order, FitListener.NONE);
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockScan {
     private final TableReader reader;
     private final BlockEntry block;
-    private final Semaphore fetchPermits;
+    private final Permits permits;
     private final ScanBlockRequest.Builder request;
     private final long limit;
     private final long rowByteCount;
@@ -31,11 +31,19 @@ final class BlockScan {
     /** The matching rows from {@code pageOffset} to the end of that page. */
     private int pageMatchCount;
 
+    /**
+     * The limits that one user's scans share.
+     *
+     * @param fetches bounds the pages in flight
+     * @param cores bounds the pages being decoded, which occupy the carriers of all users' virtual threads
+     */
+    record Permits(Semaphore fetches, Semaphore cores) {}
+
     private record Page(RowBatch rows, int nextOffset, boolean isLast) {}
 
-    BlockScan(TableReader reader, BlockEntry block, ScanRequest scan, Semaphore fetchPermits) {
+    BlockScan(TableReader reader, BlockEntry block, ScanRequest scan, Permits permits) {
         this.reader = reader;
-        this.fetchPermits = fetchPermits;
+        this.permits = permits;
         this.block = block;
         request = ScanBlockRequest.newBuilder()
                 .setBlock(block.toVisibleBlock())
@@ -97,10 +105,10 @@ final class BlockScan {
         long rowCount = Math.min(pageByteCount / rowByteCount, limit - returnedRowCount);
         ScanBlockRequest pageRequest =
                 request.setLimit((int) Math.max(1, rowCount)).build();
-        nextPage = new FutureTask<>(() -> Blocking.callWithPermit(fetchPermits, () -> {
+        nextPage = new FutureTask<>(() -> Blocking.callWithPermit(permits.fetches(), () -> {
             ScanBlockResponse response = reader.scanBlock(block, pageRequest);
             return new Page(
-                    RowBatchCodec.decode(response.getRows().toByteArray()),
+                    Blocking.callWithPermit(permits.cores(), () -> RowBatchCodec.decode(response.getRows().toByteArray())),
                     response.getNextOffset(),
                     response.getRemainingRowCount() == 0);
         }));

@@ -42,7 +42,7 @@ final class OrderedScan implements PagedScan {
     private int bufferBytes;
     private long remainingLimit;
 
-    OrderedScan(TableReader reader, ScanRequest request, Semaphore fetchPermits) {
+    OrderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
         range = request.range();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
         keyColumnIndex = request.columnIndexes().size();
@@ -55,7 +55,7 @@ final class OrderedScan implements PagedScan {
                 request.tableName(), columnIndexes, range, request.filters(), request.order(), request.limit());
         unreachedBlocks = new BlockQueue(
                 ImmutableList.sortedCopyOf(Comparator.comparingLong(this::getFirstRank), reader.listBlocks()),
-                block -> new BlockScan(reader, block, pageRequest, fetchPermits));
+                block -> new BlockScan(reader, block, pageRequest, permits));
     }
 
     @Override

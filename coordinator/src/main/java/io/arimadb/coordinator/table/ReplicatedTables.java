@@ -35,8 +35,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private static final int MAX_FETCHES_PER_USER = 64;
 
     private final KeyedSemaphore<UserIdentity> fetchPermitsByUser = new KeyedSemaphore<>(MAX_FETCHES_PER_USER);
-    /** Sessions have a thread each, so one user's inserts would otherwise take all cores from the other users. */
-    private final KeyedSemaphore<UserIdentity> appendPermitsByUser =
+    /** Sessions have a thread each, so one user's inserts and scans would otherwise take all cores. */
+    private final KeyedSemaphore<UserIdentity> corePermitsByUser =
             new KeyedSemaphore<>(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
     private final Catalog catalog;
@@ -86,17 +86,17 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     /** Calls {@link RowBatch.Builder#appendRows} once {@code user} has a core for it. */
     void appendRows(UserIdentity user, RowBatch.Builder buffer, RowBatch rows, int offset, int count) {
-        var _ = Blocking.callWithPermit(appendPermitsByUser.getSemaphore(user), () -> {
+        var _ = Blocking.callWithPermit(corePermitsByUser.getSemaphore(user), () -> {
             buffer.appendRows(rows, offset, count);
             return count;
         });
     }
 
     RowCursor openScan(UserIdentity user, TableReader reader, ScanRequest request) {
-        Semaphore fetchPermits = fetchPermitsByUser.getSemaphore(user);
+        var permits = new BlockScan.Permits(fetchPermitsByUser.getSemaphore(user), corePermitsByUser.getSemaphore(user));
         PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED
-                ? new UnorderedScan(reader, request, fetchPermits)
-                : new OrderedScan(reader, request, fetchPermits);
+                ? new UnorderedScan(reader, request, permits)
+                : new OrderedScan(reader, request, permits);
         return new BudgetedScan(
                 scan, reader.listBlocks(), request, budget.openReservation(user, "a table scan"), reclaimer);
     }

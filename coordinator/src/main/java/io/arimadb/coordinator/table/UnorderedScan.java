@@ -17,8 +17,8 @@ final class UnorderedScan implements PagedScan {
     private int pageBytes;
     private long remainingLimit;
 
-    UnorderedScan(TableReader reader, ScanRequest request, Semaphore fetchPermits) {
-        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request, fetchPermits));
+    UnorderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
+        blocks = new BlockQueue(reader.listBlocks(), block -> new BlockScan(reader, block, request, permits));
         remainingLimit = request.limit();
     }
 

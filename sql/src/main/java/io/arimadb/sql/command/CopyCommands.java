@@ -57,7 +57,7 @@ public record CopyCommands(
                     KeyRange.ALL,
                     ScanRequest.RowOrder.UNORDERED,
                     ScanRequest.NO_LIMIT);
-            try (var scan = view.scanRows(request)) {
+            try (var scan = context.scanRows(view, request)) {
                 CopyWriter writer = CopyWriter.startCopy(channel, columns, copy.options(), context.getTimeZone());
                 long rowCount = 0;
                 for (RowBatch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {

@@ -1,5 +1,8 @@
 package io.arimadb.sql.engine;
 
+import io.arimadb.common.KeyedSemaphore;
+import io.arimadb.coordinator.catalog.UserIdentity;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -37,6 +40,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
     private final Coordinator coordinator;
     private final MemoryBudget budget;
     private final QueryProcessPool processes;
+    private final KeyedSemaphore<UserIdentity> planningPermits = new KeyedSemaphore<>(SqlLimits.ADMISSION_PERMIT_COUNT);
 
     private final Cache<QueryText, QueryPlan> permanentPlans = CacheBuilder.newBuilder()
             .maximumWeight(PLAN_CACHE_CHARS)
@@ -88,7 +92,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
                 context.getUserIdentity(),
                 "planning a query",
                 Math.min(treeBytes, budget.getMaxShareBytes() / 4),
-                SqlLimits.MEMORY_TIMEOUT)) {
+                SqlLimits.MEMORY_TIMEOUT);
+ var _ = planningPermits.acquireExpiringPermit(context.getUserIdentity(), SqlLimits.ADMISSION_PERMIT_TIMEOUT)) {
             return new QueryPlan(
                     sql,
                     parameterTypes,

@@ -1,5 +1,8 @@
 package io.arimadb.sql.query;
 
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.ReadView;
+
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Transaction;
 import java.time.Instant;
@@ -17,6 +20,11 @@ public interface QueryContext {
 
     /** Returns the session's transaction, and begins it if necessary. A query that reads no table does not call this. */
     Transaction getTransaction();
+
+    /** Opens a scan of {@code view}. A session first queues behind its user's other statements that read tables. */
+    default io.arimadb.coordinator.table.RowCursor scanRows(ReadView view, ScanRequest request) {
+        return view.scanRows(request);
+    }
 
     /** Returns whether all statements of the transaction must read one snapshot. */
     default boolean isRepeatableRead() {

@@ -1,5 +1,9 @@
 package io.arimadb.sql.session;
 
+import io.arimadb.common.KeyedSemaphore;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.coordinator.catalog.UserIdentity;
+
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -14,6 +18,7 @@ public record Backend(
         TableService tables,
         QueryEngine engine,
         MemoryBudget budget,
+        KeyedSemaphore<UserIdentity> scanPermits,
         ScheduledExecutorService timer,
         FairExecutor copyExecutor)
         implements AutoCloseable {
@@ -27,7 +32,7 @@ public record Backend(
         timer.setRemoveOnCancelPolicy(true);
         int copyThreadCount =
                 Math.min(MAX_COPY_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-        return new Backend(catalog, tables, engine, budget, timer, new FairExecutor("sql-copy", copyThreadCount));
+        return new Backend(catalog, tables, engine, budget, new KeyedSemaphore<>(SqlLimits.ADMISSION_PERMIT_COUNT), timer, new FairExecutor("sql-copy", copyThreadCount));
     }
 
     @Override

@@ -1,10 +1,14 @@
 package io.arimadb.sql.session;
 
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.ScanRequest;
+
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.ClientChannel;
@@ -47,6 +51,7 @@ public final class Session implements QueryContext, AutoCloseable {
     private final Settings settings;
     private final SessionControl control;
     private final StatementMemory statementMemory;
+    private final ScanAdmission scanAdmission;
     private final NamedObjects<StoredStatement> preparedStatements;
     private final NamedObjects<Portal> portals;
     private TransactionStatus status = TransactionStatus.IDLE;
@@ -62,6 +67,7 @@ public final class Session implements QueryContext, AutoCloseable {
         this.user = user;
         this.settings = settings;
         this.control = control;
+        scanAdmission = new ScanAdmission(backend.scanPermits(), user);
         statementMemory = new StatementMemory(backend.budget(), user);
         preparedStatements = new NamedObjects<>(
                 "prepared statement",
@@ -96,10 +102,11 @@ public final class Session implements QueryContext, AutoCloseable {
         return statementMemory;
     }
 
-    /** Drops the syntax tree of the last statement, which an open transaction would otherwise keep. */
-    public void releaseStatementMemory() {
+    /** Also drops the syntax tree of the last statement, which an open transaction would otherwise keep. */
+    public void releaseStatementResources() {
         portals.removeIf("", Portal::isCompletedCommand);
         statementMemory.close();
+        scanAdmission.releasePermit();
     }
 
     public PreparedStatement prepareStatement(String sql, Statement statement, List<PgType> declaredTypes) {
@@ -288,6 +295,11 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     @Override
+    public RowCursor scanRows(ReadView view, ScanRequest request) {
+        return scanAdmission.openScan(view, request);
+    }
+
+    @Override
     public boolean isRepeatableRead() {
         return settings.isRepeatableRead();
     }
@@ -331,6 +343,7 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public void close() {
         statementMemory.close();
+        scanAdmission.releasePermit();
         preparedStatements.clear();
         endTransaction(false);
     }

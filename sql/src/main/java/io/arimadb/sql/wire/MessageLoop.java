@@ -159,7 +159,7 @@ final class MessageLoop {
 
     private void sendReadyForQuery() {
         isAwaitingSync = false;
-        session.releaseStatementMemory();
+        session.releaseStatementResources();
         handle.recordIdleState(session.getStatus(), settings.getApplicationName());
         handle.setIdleTimeout(
                 session.getStatus() == TransactionStatus.IDLE ? Duration.ZERO : settings.getIdleTransactionTimeout());

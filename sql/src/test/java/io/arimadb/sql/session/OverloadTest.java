@@ -1,5 +1,14 @@
 package io.arimadb.sql.session;
 
+import java.util.ArrayList;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.ReadView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.arimadb.sql.SqlLimits;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.common.KeyedSemaphore;
+
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +24,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.Callable;
+import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.Transaction;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -118,6 +131,51 @@ class OverloadTest extends SqlTestBase {
                 EmbeddedCluster.connect(cluster.getPort(), Map.of("user", "(copies)", "password", "secret"))) {
             execute(namesake, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY ts; FETCH 1 FROM c");
             assertThat(budget.getUserBytes("(copies)")).isZero();
+        }
+    }
+
+    @Test
+    void scanQueuesWhenItOpensAndInEachLaterStatement() throws Exception {
+        execute("SELECT arima_generate('t', 1000)");
+        KeyedSemaphore<UserIdentity> permitsByUser = new KeyedSemaphore<>(1);
+        Semaphore permits = permitsByUser.getSemaphore(identity);
+        ScanAdmission admission = new ScanAdmission(permitsByUser, identity);
+        ScanRequest request = new ScanRequest("t", List.of(0), KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT);
+        try (Transaction transaction = cluster.getCoordinator().getTables().begin(identity);
+                ReadView view = transaction.openView();
+                RowCursor scan = callAfterQueueing(permits, () -> admission.openScan(view, request))) {
+            admission.releasePermit();
+            assertThat(callAfterQueueing(permits, scan::readBatch)).isNotNull();
+            admission.releasePermit();
+            await().atMost(TIMEOUT).until(() -> permits.availablePermits() == 1);
+        }
+    }
+
+    /** Holds the only permit until {@code action} waits for it. */
+    private static <T extends @Nullable Object> T callAfterQueueing(Semaphore permits, Callable<T> action) throws Exception {
+        permits.acquire();
+        FutureTask<T> result = new FutureTask<>(action);
+        Thread.startVirtualThread(result);
+        await().atMost(TIMEOUT).until(permits::hasQueuedThreads);
+        permits.release();
+        return result.get();
+    }
+
+    @Test
+    void sessionsBlockedInAScanDoNotBlockTheirUsersOtherScans() throws SQLException {
+        execute("SELECT arima_generate('t', 1000000)");
+        List<Connection> stalled = new ArrayList<>();
+        try {
+            while (stalled.size() <= SqlLimits.ADMISSION_PERMIT_COUNT) {
+                stalled.add(cluster.connectAnalyst(cluster.getPort(), USER));
+                // The rows exceed the socket buffers, and the client reads none of them.
+                stalled.getLast().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY t TO STDOUT");
+            }
+            assertThat(queryRows(analyst, "SELECT ts FROM t ORDER BY ts LIMIT 5")).hasSize(5);
+        } finally {
+            for (Connection session : stalled) {
+                session.abort(Runnable::run);
+            }
         }
     }
 

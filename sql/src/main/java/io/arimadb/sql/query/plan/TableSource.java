@@ -60,7 +60,7 @@ record TableSource(
                 Math.min(limit, tables.getTable(tableName).storedRowCount()),
                 columnIndexes -> Scan.ofBatches(
                         order == RowOrder.DESCENDING ? ranges.reversed() : ranges,
-                        range -> tables.scanRows(
+                        range -> execution.getScope().getContext().scanRows(tables,
                                 new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
     }
 
