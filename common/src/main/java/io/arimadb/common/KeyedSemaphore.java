@@ -1,13 +1,12 @@
 package io.arimadb.common;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** A fair semaphore for each key, such as a user. A key takes no memory while nobody uses it. Thread-safe. */
 public final class KeyedSemaphore<K> {
@@ -31,7 +30,8 @@ public final class KeyedSemaphore<K> {
         Semaphore semaphore = getSemaphore(key);
         Blocking.acquire(semaphore, 1);
         CompletableFuture<Boolean> release = new CompletableFuture<>();
-        var _ = release.completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS).thenRun(semaphore::release);
+        var _ = release.completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRun(semaphore::release);
         return () -> release.complete(true);
     }
 

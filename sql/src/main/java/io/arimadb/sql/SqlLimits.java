@@ -28,7 +28,8 @@ public final class SqlLimits {
     public static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
     /** One user's statements that are planned at once, and likewise those that read tables. Further ones queue. */
-    public static final int ADMISSION_PERMIT_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
+    public static final int ADMISSION_PERMIT_COUNT =
+            Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
 
     /** A statement counts toward {@link #ADMISSION_PERMIT_COUNT} for at most this long, so long ones block no others. */
     public static final Duration ADMISSION_PERMIT_TIMEOUT = Duration.ofSeconds(1);

@@ -26,7 +26,9 @@ enum Scenario {
     MANY_BLOCKS(new Load(70, index -> writeSingleRowBlocks("overload_blocks" + index, 1000))),
     /** One transaction deletes 20,000 scattered keys. */
     DELETED_KEYS(new Load(1, _ -> List.of(createDelete("overload_deleted")))
-            .withSetup("DROP TABLE IF EXISTS overload_deleted", "SELECT arima_generate('overload_deleted', 20000000, shuffle => true)")),
+            .withSetup(
+                    "DROP TABLE IF EXISTS overload_deleted",
+                    "SELECT arima_generate('overload_deleted', 20000000, shuffle => true)")),
     CURSORS(new Load(343, _ -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000))),
     IDLE_CURSORS(new Load(20, _ -> openCursor("SELECT * FROM overload_long ORDER BY ts", 30_000)).withUserPerSession()),
     FORECAST_CURSORS(new Load(160, _ -> openCursor("SELECT * FROM arima_forecast(:fit, 100000)", 1))
@@ -139,7 +141,9 @@ enum Scenario {
                 "BEGIN",
                 "CREATE TABLE %s (ts bigint, value float8)".formatted(tableName),
                 "SAVEPOINT s;".repeat(64),
-                "INSERT INTO %s VALUES (1, 1); SAVEPOINT s; RELEASE s;".formatted(tableName).repeat(blockCount),
+                "INSERT INTO %s VALUES (1, 1); SAVEPOINT s; RELEASE s;"
+                        .formatted(tableName)
+                        .repeat(blockCount),
                 "SELECT value FROM " + tableName,
                 "SELECT 1 / count(*) FROM arimadb_tables WHERE table_name = '%s' AND block_count = %d"
                         .formatted(tableName, blockCount));

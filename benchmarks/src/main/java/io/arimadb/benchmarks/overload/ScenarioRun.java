@@ -1,7 +1,5 @@
 package io.arimadb.benchmarks.overload;
 
-import java.time.Instant;
-
 import static io.arimadb.benchmarks.overload.OverloadClients.LIGHT_USER;
 import static io.arimadb.benchmarks.overload.OverloadClients.execute;
 import static io.arimadb.benchmarks.overload.OverloadClients.measureMillis;
@@ -18,6 +16,7 @@ import io.arimadb.common.Blocking;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -166,7 +165,8 @@ final class ScenarioRun {
         printTimes("the same, less forced collections", netMillis);
         double maxMillis = Collections.max(netMillis);
         long slowestStartNanos = periods.get(netMillis.indexOf(maxMillis)).lowerEndpoint();
-        System.out.println("  the slowest started at " + Instant.now().minusNanos(System.nanoTime() - slowestStartNanos));
+        System.out.println(
+                "  the slowest started at " + Instant.now().minusNanos(System.nanoTime() - slowestStartNanos));
         if (maxMillis > MAX_SEARCH_MILLIS) {
             failures.add("the other user's slowest search took over %.0f ms".formatted(MAX_SEARCH_MILLIS));
         }

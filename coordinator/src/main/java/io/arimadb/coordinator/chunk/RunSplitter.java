@@ -33,7 +33,7 @@ final class RunSplitter {
             addLoads(-1);
             Arrays.fill(pieceLengths, 0);
             for (int remaining = Arrays.stream(previousLengths).sum(); remaining > 0; remaining--) {
-                int best = getHomeIndex(loads.size());
+                int best = getPrimaryIndex(loads.size());
                 for (int i = 0; i < pieceLengths.length; i++) {
                     best = getFinishTime(i) < getFinishTime(best) ? i : best;
                 }
@@ -55,7 +55,7 @@ final class RunSplitter {
     }
 
     /** Returns the index of the candidate that a run starts on, and stays on if nothing is gained. */
-    static int getHomeIndex(int candidateCount) {
+    static int getPrimaryIndex(int candidateCount) {
         return candidateCount / 2;
     }
 
@@ -74,7 +74,7 @@ final class RunSplitter {
                     .map(id -> loadsByWorker.computeIfAbsent(id, _ -> new Load(capacities.applyAsDouble(id))))
                     .toList();
             Run run = new Run(workerIds, loads, rowCount / length, new int[workerIds.size()]);
-            run.pieceLengths[getHomeIndex(workerIds.size())] = length;
+            run.pieceLengths[getPrimaryIndex(workerIds.size())] = length;
             run.addLoads(1);
             runs.add(run);
         }

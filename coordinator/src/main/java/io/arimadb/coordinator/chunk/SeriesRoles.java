@@ -92,7 +92,7 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
         List<Integer> workerIds = new ArrayList<>(chunk.replicaIds);
         workerIds.removeIf(id -> !workers.isAvailable(id));
         if (!workerIds.isEmpty()) {
-            Collections.swap(workerIds, 0, RunSplitter.getHomeIndex(workerIds.size()));
+            Collections.swap(workerIds, 0, RunSplitter.getPrimaryIndex(workerIds.size()));
         }
         return workerIds;
     }

@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.arimadb.common.Blocking;
-
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
@@ -10,10 +10,9 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.series.LocalSeries;
-import java.util.List;
-import java.time.Duration;
 import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Has the JIT compile the optimizer before a search needs it. Followers do so too, which shortens a failover. */

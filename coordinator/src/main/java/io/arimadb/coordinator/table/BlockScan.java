@@ -108,7 +108,9 @@ final class BlockScan {
         nextPage = new FutureTask<>(() -> Blocking.callWithPermit(permits.fetches(), () -> {
             ScanBlockResponse response = reader.scanBlock(block, pageRequest);
             return new Page(
-                    Blocking.callWithPermit(permits.cores(), () -> RowBatchCodec.decode(response.getRows().toByteArray())),
+                    Blocking.callWithPermit(
+                            permits.cores(),
+                            () -> RowBatchCodec.decode(response.getRows().toByteArray())),
                     response.getNextOffset(),
                     response.getRemainingRowCount() == 0);
         }));

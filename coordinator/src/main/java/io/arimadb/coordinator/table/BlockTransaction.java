@@ -306,7 +306,12 @@ final class BlockTransaction implements Transaction {
     }
 
     private SnapshotView createView(CatalogState state) {
-        return new SnapshotView(catalog, state, client, tables.getPins().openReader(state), (reader, request) -> tables.openScan(user, reader, request));
+        return new SnapshotView(
+                catalog,
+                state,
+                client,
+                tables.getPins().openReader(state),
+                (reader, request) -> tables.openScan(user, reader, request));
     }
 
     private CatalogState previewStatements() {

@@ -93,7 +93,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     }
 
     RowCursor openScan(UserIdentity user, TableReader reader, ScanRequest request) {
-        var permits = new BlockScan.Permits(fetchPermitsByUser.getSemaphore(user), corePermitsByUser.getSemaphore(user));
+        var permits =
+                new BlockScan.Permits(fetchPermitsByUser.getSemaphore(user), corePermitsByUser.getSemaphore(user));
         PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED
                 ? new UnorderedScan(reader, request, permits)
                 : new OrderedScan(reader, request, permits);

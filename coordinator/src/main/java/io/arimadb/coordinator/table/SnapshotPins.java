@@ -1,24 +1,23 @@
 package io.arimadb.coordinator.table;
 
-import java.util.Collection;
-import io.arimadb.coordinator.catalog.CatalogState;
-import java.util.stream.Gatherers;
-import java.util.List;
-import java.util.HashSet;
-import io.arimadb.coordinator.catalog.CatalogCommands;
-import java.util.concurrent.ConcurrentHashMap;
-import io.arimadb.common.BackgroundLoop;
-import com.google.common.collect.ListMultimap;
-import io.arimadb.rpc.proto.CatalogCommand;
-import java.util.Map;
-import java.util.HashMap;
-import com.google.common.collect.ArrayListMultimap;
-import java.util.Set;
-
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 
 /**
  * Keeps the blocks that this coordinator's readers need from garbage collection. Readers of the same tables that become
@@ -85,7 +84,9 @@ final class SnapshotPins implements AutoCloseable {
                 LoggedTransactions.abortInBackground(catalog, transactionId);
             }
         });
-        var _ = listMissingPins().stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_RECORD_COUNT, this::beginPin)).toList();
+        var _ = listMissingPins().stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_RECORD_COUNT, this::beginPin))
+                .toList();
     }
 
     private List<Pin> listMissingPins() {

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.table;
 
 import io.arimadb.storage.RowBatch;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -16,6 +14,7 @@ import io.arimadb.storage.BlockId;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GarbageCollectionTest extends MaintenanceTestBase {
@@ -75,18 +74,22 @@ class GarbageCollectionTest extends MaintenanceTestBase {
                 commit(transaction -> transaction.truncateTable(TABLE));
                 insertKeys(3, 4);
                 long firstLogIndex = cluster.catalog.read().getLogIndex();
-                List<ReadView> views = Stream.generate(reader::openView).limit(200).toList();
+                List<ReadView> views =
+                        Stream.generate(reader::openView).limit(200).toList();
                 views.forEach(view -> view.getTable(TABLE));
                 // Pins are requested in order of age, so this view's pin follows those of the others.
-                commit(transaction -> transaction.createTable("marker", getTable().schema()));
+                commit(transaction ->
+                        transaction.createTable("marker", getTable().schema()));
                 try (ReadView marker = reader.openView()) {
                     long markerId = marker.getTable("marker").id();
-                    InProcessCluster.waitUntil(() -> isPinned(markerId) && isPinned(getTable().id()));
+                    InProcessCluster.waitUntil(
+                            () -> isPinned(markerId) && isPinned(getTable().id()));
                 }
                 assertThat(cluster.catalog.read().getLogIndex() - firstLogIndex).isLessThan(30);
 
                 views.forEach(ReadView::close);
-                InProcessCluster.waitUntil(() -> cluster.catalog.read().getOpenTransactions().size() == 1);
+                InProcessCluster.waitUntil(
+                        () -> cluster.catalog.read().getOpenTransactions().size() == 1);
                 runRounds(4);
                 assertThat(readKeys(oldest)).containsExactly(1L, 2L);
             }

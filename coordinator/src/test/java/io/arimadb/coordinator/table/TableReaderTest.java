@@ -67,7 +67,8 @@ class TableReaderTest {
 
                 List<Long> keys = new ArrayList<>();
                 for (BlockEntry block : reader.listBlocks()) {
-                    BlockScan scan = new BlockScan(reader, block, request, new BlockScan.Permits(new Semaphore(1), new Semaphore(1)));
+                    BlockScan scan = new BlockScan(
+                            reader, block, request, new BlockScan.Permits(new Semaphore(1), new Semaphore(1)));
                     scan.prefetchPage(4096);
                     for (RowBatch rows = scan.readPage(4096); rows != null; rows = scan.readPage(4096)) {
                         Arrays.stream(rows.getColumn(0).getLongs(), 0, rows.getRowCount())

@@ -14,7 +14,7 @@ public final class Residuals {
     private final ResidualPlan plan;
     private final int conditioningRowCount;
 
-    /** Settles the chunks' start states. {@code series} must be longer than the model's conditioning rows. */
+    /** Iterates until the chunks' start states converge. {@code series} must be longer than the model's conditioning rows. */
     public Residuals(FittedModel model, ChunkedSeries series) {
         this.series = series;
         plan = ResidualPlan.prepare(series, model.order(), model.coefficients());

@@ -1,14 +1,13 @@
 package io.arimadb.sql.engine;
 
-import io.arimadb.common.KeyedSemaphore;
-import io.arimadb.coordinator.catalog.UserIdentity;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
@@ -89,11 +88,12 @@ public final class DuckDbQueryEngine implements QueryEngine {
                 ? 0
                 : (long) Math.min(sql.length(), MAX_TREE_CHARS) * TREE_BYTES_PER_CHAR;
         try (var _ = budget.reserveBytes(
-                context.getUserIdentity(),
-                "planning a query",
-                Math.min(treeBytes, budget.getMaxShareBytes() / 4),
-                SqlLimits.MEMORY_TIMEOUT);
- var _ = planningPermits.acquireExpiringPermit(context.getUserIdentity(), SqlLimits.ADMISSION_PERMIT_TIMEOUT)) {
+                        context.getUserIdentity(),
+                        "planning a query",
+                        Math.min(treeBytes, budget.getMaxShareBytes() / 4),
+                        SqlLimits.MEMORY_TIMEOUT);
+                var _ = planningPermits.acquireExpiringPermit(
+                        context.getUserIdentity(), SqlLimits.ADMISSION_PERMIT_TIMEOUT)) {
             return new QueryPlan(
                     sql,
                     parameterTypes,

@@ -1,9 +1,8 @@
 package io.arimadb.sql.query;
 
-import io.arimadb.coordinator.table.ScanRequest;
-import io.arimadb.coordinator.table.ReadView;
-
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -1,13 +1,12 @@
 package io.arimadb.sql.session;
 
-import io.arimadb.common.KeyedSemaphore;
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.coordinator.catalog.UserIdentity;
-
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.TableService;
+import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.QueryEngine;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -32,7 +31,14 @@ public record Backend(
         timer.setRemoveOnCancelPolicy(true);
         int copyThreadCount =
                 Math.min(MAX_COPY_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-        return new Backend(catalog, tables, engine, budget, new KeyedSemaphore<>(SqlLimits.ADMISSION_PERMIT_COUNT), timer, new FairExecutor("sql-copy", copyThreadCount));
+        return new Backend(
+                catalog,
+                tables,
+                engine,
+                budget,
+                new KeyedSemaphore<>(SqlLimits.ADMISSION_PERMIT_COUNT),
+                timer,
+                new FairExecutor("sql-copy", copyThreadCount));
     }
 
     @Override

@@ -1,14 +1,13 @@
 package io.arimadb.sql.session;
 
 import io.arimadb.common.KeyedSemaphore;
-import io.arimadb.sql.SqlLimits;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.sql.SqlLimits;
 import io.arimadb.storage.RowBatch;
 import org.jspecify.annotations.Nullable;
-import io.arimadb.coordinator.table.ReadView;
-
-import io.arimadb.coordinator.table.RowCursor;
 
 /**
  * Makes one session's statements queue before they read table rows. Sessions have a thread each, so one user's burst of

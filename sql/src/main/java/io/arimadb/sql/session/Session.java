@@ -1,14 +1,13 @@
 package io.arimadb.sql.session;
 
-import io.arimadb.coordinator.table.ReadView;
-import io.arimadb.coordinator.table.ScanRequest;
-
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.ClientChannel;

@@ -1,36 +1,35 @@
 package io.arimadb.sql.session;
 
-import java.util.ArrayList;
-import io.arimadb.coordinator.table.ScanRequest;
-import io.arimadb.coordinator.table.ReadView;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.common.KeyedSemaphore;
-
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.SqlTestBase;
+import io.arimadb.storage.KeyRange;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.Callable;
-import io.arimadb.coordinator.table.RowCursor;
-import io.arimadb.coordinator.table.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,7 +139,8 @@ class OverloadTest extends SqlTestBase {
         KeyedSemaphore<UserIdentity> permitsByUser = new KeyedSemaphore<>(1);
         Semaphore permits = permitsByUser.getSemaphore(identity);
         ScanAdmission admission = new ScanAdmission(permitsByUser, identity);
-        ScanRequest request = new ScanRequest("t", List.of(0), KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT);
+        ScanRequest request =
+                new ScanRequest("t", List.of(0), KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT);
         try (Transaction transaction = cluster.getCoordinator().getTables().begin(identity);
                 ReadView view = transaction.openView();
                 RowCursor scan = callAfterQueueing(permits, () -> admission.openScan(view, request))) {
@@ -152,7 +152,8 @@ class OverloadTest extends SqlTestBase {
     }
 
     /** Holds the only permit until {@code action} waits for it. */
-    private static <T extends @Nullable Object> T callAfterQueueing(Semaphore permits, Callable<T> action) throws Exception {
+    private static <T extends @Nullable Object> T callAfterQueueing(Semaphore permits, Callable<T> action)
+            throws Exception {
         permits.acquire();
         FutureTask<T> result = new FutureTask<>(action);
         Thread.startVirtualThread(result);
@@ -171,7 +172,8 @@ class OverloadTest extends SqlTestBase {
                 // The rows exceed the socket buffers, and the client reads none of them.
                 stalled.getLast().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY t TO STDOUT");
             }
-            assertThat(queryRows(analyst, "SELECT ts FROM t ORDER BY ts LIMIT 5")).hasSize(5);
+            assertThat(queryRows(analyst, "SELECT ts FROM t ORDER BY ts LIMIT 5"))
+                    .hasSize(5);
         } finally {
             for (Connection session : stalled) {
                 session.abort(Runnable::run);

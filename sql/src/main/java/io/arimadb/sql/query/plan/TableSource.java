@@ -60,8 +60,12 @@ record TableSource(
                 Math.min(limit, tables.getTable(tableName).storedRowCount()),
                 columnIndexes -> Scan.ofBatches(
                         order == RowOrder.DESCENDING ? ranges.reversed() : ranges,
-                        range -> execution.getScope().getContext().scanRows(tables,
-                                new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
+                        range -> execution
+                                .getScope()
+                                .getContext()
+                                .scanRows(
+                                        tables,
+                                        new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
     }
 
     List<ColumnFilter> evaluateFilters(Execution execution) {
