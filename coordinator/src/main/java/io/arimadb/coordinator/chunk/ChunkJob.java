@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.chunk;
 
+import java.util.function.Predicate;
+
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -28,7 +30,12 @@ public interface ChunkJob {
     /** Returns the request for one worker's ascending {@code indexes}, or for a prefix of them. Called concurrently. */
     ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 
-    /** Takes the results of a worker's response. Some may be for chunks that are done already. */
+    /** As {@link #createRequest}, for a worker that takes over from a preempted one, and holds the chunks that match {@code isHeld}. */
+ default ListenableFuture<ProcessChunksRequest.Builder> createContinuation(List<Integer> indexes, Predicate<Chunk> isHeld) {
+ return createRequest(indexes);
+ }
+
+ /** Takes the results of a worker's response. Some may be for chunks that are done already. */
     void acceptResponse(int workerId, ProcessChunksResponse response);
 
     boolean isDone(int index);

@@ -1,5 +1,12 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.ConcurrentHashMultiset;
+import java.util.HashSet;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ListenableFuture;
+import java.util.Objects;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -31,21 +38,24 @@ final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final SortedRanges sortedRanges;
-    private int nextTargetIndex;
+    /** One element for each running attempt of any job. */
+ private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
+
+ private int nextTargetIndex;
 
     /**
      * One worker's share of a job.
      *
      * @param absentChunks those that the worker is not known to hold
+     * @param holderIds the workers that have held any of the chunks
      * @param sources the blocks of the absent chunks, if there are any
      */
     record Assignment(
             WorkerStatus worker,
             List<Integer> indexes,
-            Set<Chunk> absentChunks,
-            @Nullable BlockSources sources) {
+            Set<Chunk> absentChunks, Set<Integer> holderIds, @Nullable BlockSources sources) {
         Assignment withIndexes(List<Integer> newIndexes) {
-            return new Assignment(worker, newIndexes, absentChunks, sources);
+            return new Assignment(worker, newIndexes, absentChunks, holderIds, sources);
         }
     }
 
@@ -76,13 +86,14 @@ final class ChunkPlacement {
      * Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}.
      *
      * @param evictingWorkerIds workers that must be able to build a chunk even if they are listed as its holders
+     * @param helperRates the speeds of idle workers, which divide the chunks that they hold
      */
     List<Assignment> assignChunks(
             SeriesContext context,
             List<Chunk> chunks,
             List<Integer> indexes,
             WorkerSet workers,
-            SetMultimap<Chunk, Integer> evictingWorkerIds) {
+            SetMultimap<Chunk, Integer> evictingWorkerIds, Map<Integer, Double> helperRates) {
         if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
@@ -95,13 +106,14 @@ final class ChunkPlacement {
         Map<Integer, Assignment> assignments = new LinkedHashMap<>();
         synchronized (registry) {
             unheld.forEach(chunk -> chunk.replicaIds = replicas.getOrDefault(chunk, List.of()));
-            int[] workerIds = chooseWorkers(selected, workers);
+            int[] workerIds = divideBetweenHelpers(selected, workers, helperRates).orElseGet(() -> chooseWorkers(selected, workers));
             for (int i = 0; i < workerIds.length; i++) {
                 Chunk chunk = selected.get(i);
                 Assignment assignment = assignments.computeIfAbsent(
                         workerIds[i],
-                        id -> new Assignment(workers.getStatus(id), new ArrayList<>(), new LinkedHashSet<>(), null));
+                        id -> new Assignment(workers.getStatus(id), new ArrayList<>(), new LinkedHashSet<>(), new HashSet<>(), null));
                 assignment.indexes.add(indexes.get(i));
+ assignment.holderIds.addAll(chunk.bootIdsByHolder.keySet());
                 if (!chunk.isHeldBy(assignment.worker) || evictingWorkerIds.containsEntry(chunk, workerIds[i])) {
                     assignment.absentChunks.add(chunk);
                     recordBuilder(chunk, workerIds[i]);
@@ -115,7 +127,7 @@ final class ChunkPlacement {
                 absent.isEmpty() ? null : new BlockSources(cluster, layout.get(), ChunkBuilds.getKeys(absent), workers);
         return assignments.values().stream()
                 .map(assignment ->
-                        new Assignment(assignment.worker, assignment.indexes, assignment.absentChunks, sources))
+                        new Assignment(assignment.worker, assignment.indexes, assignment.absentChunks, assignment.holderIds, sources))
                 .toList();
     }
 
@@ -128,7 +140,19 @@ final class ChunkPlacement {
         }
     }
 
-    Optional<Integer> findHolder(Chunk chunk, WorkerSet workers) {
+    /** Counts the worker as busy until {@code call} ends. */
+ void trackAttempt(int workerId, ListenableFuture<?> call) {
+ busyWorkerIds.add(workerId);
+ call.addListener(() -> busyWorkerIds.remove(workerId), MoreExecutors.directExecutor());
+ }
+
+ boolean isBusy(int workerId) { return busyWorkerIds.contains(workerId); }
+
+ boolean isHeldBy(Chunk chunk, WorkerStatus worker) {
+ synchronized (registry) { return chunk.isHeldBy(worker); }
+ }
+
+ Optional<Integer> findHolder(Chunk chunk, WorkerSet workers) {
         synchronized (registry) {
             return chunk.getHolders(workers).stream()
                     .filter(workers::isPreferred)
@@ -171,7 +195,18 @@ final class ChunkPlacement {
         }
     }
 
-    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
+    /** Returns nothing if some chunk has no holder among the helpers. */
+ private static Optional<int[]> divideBetweenHelpers(List<Chunk> chunks, WorkerSet workers, Map<Integer, Double> helperRates) {
+ List<List<Integer>> candidates = new ArrayList<>();
+ for (Chunk chunk : chunks) {
+   List<Integer> helperIds = chunk.getHolders(workers).stream().filter(id -> helperRates.containsKey(id) && workers.isPreferred(id)).toList();
+   if (helperIds.isEmpty()) { return Optional.empty(); }
+   candidates.add(helperIds);
+ }
+ return Optional.of(RunSplitter.assignWorkers(chunks, candidates, id -> Objects.requireNonNull(helperRates.get(id))));
+ }
+
+ private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
         List<List<Integer>> candidates =
                 new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers)));
         spreadChunks(chunks, candidates, workers.getPlacementTargets());

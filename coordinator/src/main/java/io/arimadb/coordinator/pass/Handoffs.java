@@ -26,7 +26,10 @@ final class Handoffs {
                 .orElse(1);
     }
 
-    /** Keeps the outputs of the last chunk of {@code node}, whose successor is not done. */
+    /** Returns whether no chunk hands a state to another. */
+ boolean isEmpty() { return groupLength == 1; }
+
+ /** Keeps the outputs of the last chunk of {@code node}, whose successor is not done. */
     void addOutputs(MergeNode node) {
         if (node.getEndChunkIndex() % groupLength != 0) {
             outputsBySuccessor.putIfAbsent(

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.pass;
 
+import java.util.function.Predicate;
+
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.util.concurrent.Futures;
@@ -18,13 +20,18 @@ import java.util.function.Function;
 final class PassJob implements ChunkJob {
     private final PassId passId;
     private final ChunkSequence sequence;
-    private final Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory;
+    private final RequestFactory requestFactory;
     private final Handoffs handoffs;
     private final int windowLength;
     private final HistoryWindow historyWindow;
     private final MergeTree tree;
     /** All chunks below this index are done. */
     private int doneCount;
+
+ interface RequestFactory {
+ /** The worker reads a history itself from a chunk that matches {@code isHeld}. */
+ ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes, Predicate<Chunk> isHeld);
+ }
 
     PassJob(
             PassId passId,
@@ -33,7 +40,7 @@ final class PassJob implements ChunkJob {
             int windowLength,
             HistoryWindow historyWindow,
             MergeTree tree,
-            Function<List<Integer>, ListenableFuture<ProcessChunksRequest.Builder>> requestFactory) {
+            RequestFactory requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.handoffs = handoffs;
@@ -50,9 +57,12 @@ final class PassJob implements ChunkJob {
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
-        return Futures.transform(
-                requestFactory.apply(indexes),
-                request -> request.setPassId(passId).addAllSegmentBoundaries(tree.getSegmentBoundaries()),
+        return createContinuation(indexes, _ -> false);
+ }
+
+ @Override
+ public ListenableFuture<ProcessChunksRequest.Builder> createContinuation(List<Integer> indexes, Predicate<Chunk> isHeld) {
+ return Futures.transform(requestFactory.createRequest(indexes, isHeld), request -> request.setPassId(passId).setIsPreemptible(handoffs.isEmpty() && windowLength >= getChunks().size()).addAllSegmentBoundaries(tree.getSegmentBoundaries()),
                 directExecutor());
     }
 

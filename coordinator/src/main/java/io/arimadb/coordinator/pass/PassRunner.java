@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.pass;
 
+import java.util.function.Predicate;
+
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.Lists;
@@ -87,7 +89,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 windowLength,
                 historyWindow,
                 tree,
-                indexes -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add));
+(indexes, isHeld) -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add, isHeld));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {
@@ -102,7 +104,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
 
     /** Returns a request for a summary task, whose long histories the worker reads from its peers. */
     ListenableFuture<ProcessChunksRequest.Builder> createPeerRequest(PassTask task, List<Integer> indexes) {
-        return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> true);
+        return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> true, _ -> false);
     }
 
     /** Returns whether peers can supply all histories of a request for the ascending {@code indexes}. */
@@ -124,7 +126,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 context,
                 sequence.getChunks(),
                 indexes -> Futures.transformAsync(
-                        createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> false),
+                        createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> false, _ -> false),
                         request -> scheduler.startBlockingCall(() -> addOutputTargets(request, targetSupplier)),
                         directExecutor()));
         return Blocking.awaitOrCancel(results).stream()
@@ -177,7 +179,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
      * needs its history sent; the worker has the rest.
      */
     private ListenableFuture<ProcessChunksRequest.Builder> createRequest(
-            List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes, IntPredicate readsFromPeers) {
+            List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes, IntPredicate readsFromPeers, Predicate<Chunk> isHeld) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         tasks.forEach(task -> request.addTasks(TaskMessages.toMessage(task.task())));
         int historyLength = getHistoryLength(tasks);
@@ -190,12 +192,13 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             PassInput.Builder pass = PassInput.newBuilder()
                     .setFirstRowIndex(sequence.getFirstRowIndex(index))
                     .addAllChunkInputs(ChunkMessages.encodeArrays(handoffs.getInputs(index, hasPredecessor)));
-            ChunkItem item = sequence.getReference(index)
-                    .createItem()
-                    .setIndex(index)
+            if (!hasPredecessor && historyLength > 0 && sequence.getChunkRowCount(index - 1) >= historyLength && isHeld.test(sequence.getChunks().get(index - 1))) {
+ pass.setHistoryChunk(sequence.getReference(index - 1).view());
+ }
+ ChunkItem item = sequence.getReference(index).createItem().setIndex(index)
                     .setPass(pass)
                     .build();
-            int sentHistoryLength = hasPredecessor ? 0 : historyLength;
+            int sentHistoryLength = hasPredecessor || pass.hasHistoryChunk() ? 0 : historyLength;
             if (sentHistoryLength == 0) {
                 items.add(Futures.immediateFuture(item));
             } else if (historyLength >= MIN_PEER_HISTORY_LENGTH && readsFromPeers.test(index)) {

@@ -37,7 +37,7 @@ class PassJobTest {
                 1,
                 new HistoryWindow(_ -> false),
                 new MergeTree(),
-                _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
+                (_, _) -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
                 0,
                 1,
@@ -66,7 +66,7 @@ class PassJobTest {
                 2,
                 new HistoryWindow(_ -> false),
                 new MergeTree(),
-                _ -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
+                (_, _) -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
 
         job.acceptResponse(0, createResponse(1));
         assertThat(job.selectRunnable(List.of(0, 2, 3, 4))).containsExactly(0);

@@ -37,14 +37,13 @@ class BalanceScenarioTest {
         for (SimulatedWorker worker : cluster.workers) {
             worker.passNanosPerChunk = (long) (PASS_NANOS_PER_CHUNK * (worker.id % 3 == 0 ? 2.3 : 1));
         }
-        double firstSeconds = runSearch();
-
-        measureSearches(10);
+        double equalShareSeconds = SimulatedSearch.PASS_COUNT * CHUNKS_PER_WORKER * 2.3 * PASS_NANOS_PER_CHUNK / 1e9;
+ measureSearches(11);
         long builtCount = sumOverWorkers(chunks -> chunks.builtChunkCount);
         double balancedSeconds = measureSearches(30);
 
         // Perfect shares would take 0.54 of the time.
-        assertThat(balancedSeconds).isLessThan(0.7 * firstSeconds);
+        assertThat(balancedSeconds).isLessThan(0.7 * equalShareSeconds);
         assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount) - builtCount)
                 .isLessThan(WORKER_COUNT * CHUNKS_PER_WORKER / 10);
     }
@@ -61,8 +60,22 @@ class BalanceScenarioTest {
         assertThat(runSearchAfter(worker -> worker.slowdownFactor = 5)).isLessThan(limitSeconds);
     }
 
-    @Test
-    void eachChunkGetsOneSecondCopy() {
+    /** The slow workers change with each search, so their measured speeds predict nothing. */
+ @Test
+ void idleWorkersShareTheChunksOfOneThatIsBrieflySlow() {
+ loadTable();
+ double normalSeconds = measureSearches(10);
+ double slowedSeconds = 0;
+ for (int i = 0; i < 10; i++) {
+ slowedSeconds += runSearchAfter(worker -> worker.slowdownFactor = 2) / 10;
+ }
+
+ // Perfect shares would take 1.2 times as long, and a hedge almost twice.
+ assertThat(slowedSeconds).isLessThan(1.4 * normalSeconds);
+ }
+
+ @Test
+ void eachChunkGetsOneSecondCopy() {
         loadTable();
         cluster.loop.runFor(Duration.ofMinutes(5));
 

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.simulation;
 
+import java.util.HashSet;
+
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.kernel.RecurrenceTask;
@@ -51,6 +53,7 @@ final class SimulatedChunkService {
     private final SequencedMap<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
 
     private ProcessChunksResponse previousPassResponse;
+ private Set<ChunkItem> omittedItems = Set.of();
 
     private record StoredChunk(double value, boolean isSpare) {}
 
@@ -95,7 +98,16 @@ final class SimulatedChunkService {
 
     /** A pass is sometimes answered by a duplicate of the previous pass's reply. */
     ProcessChunksResponse processChunks(ProcessChunksRequest request) {
-        ProcessChunksResponse response = computeResponse(request);
+ return processChunks(request, request.getItemsCount());
+ }
+
+ /** Runs only the {@code itemCount} items in the middle, as after a preemption. */
+ ProcessChunksResponse processChunks(ProcessChunksRequest request, int itemCount) {
+ int firstPosition = (request.getItemsCount() - itemCount) / 2;
+ omittedItems = new HashSet<>(request.getItemsList());
+ request.getItemsList().subList(firstPosition, firstPosition + itemCount).forEach(omittedItems::remove);
+ ProcessChunksResponse response = computeResponse(request);
+ omittedItems = Set.of();
         if (request.getTasksCount() == 0) {
             return response;
         }
@@ -210,8 +222,11 @@ final class SimulatedChunkService {
                 double[] values = new double[item.getRead().getCount()];
                 Arrays.fill(values, chunk.value);
                 response.addResultsBuilder().setIndex(item.getIndex()).setValues(ChunkMessages.encodeDoubles(values));
-            } else if (item.getPass().hasHistory()) {
-                double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
+            } else if (omittedItems.contains(item)) {
+ cluster.recordSituation(Situation.PASS_PREEMPTED, true);
+ } else if (item.getPass().hasHistoryChunk()) {
+ Optional.ofNullable(chunksById.get(item.getPass().getHistoryChunk().getId())).flatMap(predecessor -> runTask(request, item, chunk.value, predecessor.value, outputsByIndex)).ifPresent(nodeSink);
+ } else if (item.getPass().hasHistory()) { double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
                 runTask(request, item, chunk.value, history[history.length - 1], outputsByIndex)
                         .ifPresent(nodeSink);
             } else if (item.getIndex() == 0 || previous != null) {

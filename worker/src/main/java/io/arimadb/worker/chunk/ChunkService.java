@@ -20,6 +20,7 @@ import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import io.arimadb.rpc.proto.PartialSumMessage;
+import io.arimadb.rpc.proto.PreemptRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.ReduceSumsRequest;
@@ -50,6 +51,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BufferPool buffers;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
+ private final Preemptions preemptions = new Preemptions(System::nanoTime);
 
     public ChunkService(
             ChunkStore store,
@@ -123,7 +125,12 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     @Override
-    public void reduceSums(ReduceSumsRequest request, StreamObserver<ReduceSumsResponse> observer) {
+ public void preemptPass(PreemptRequest request, StreamObserver<Acknowledgement> observer) {
+ RpcCalls.respond(observer, () -> { preemptions.preemptRequests(request.getPassId()); return Acknowledgement.getDefaultInstance(); });
+ }
+
+ @Override
+ public void reduceSums(ReduceSumsRequest request, StreamObserver<ReduceSumsResponse> observer) {
         try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(observer, () -> partialSums.reduceSums(peers, request, reservation));
         }
@@ -143,8 +150,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     private ProcessChunksResponse computeResponse(ProcessChunksRequest request, MemoryBudget.Reservation reservation) {
-        return PeerHistories.addHistories(peers, statistics, request)
-                .map(completed -> new ChunkProcessor(store, statistics, executor, blockWriter, completed)
+return PeerHistories.addHistories(peers, statistics, request)
+.map(completed -> new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, completed)
                         .process(reservation, budget.getMaxShareBytes() / 2))
                 .orElseGet(() -> ProcessChunksResponse.newBuilder()
                         .addAllFailedSumIds(Lists.transform(request.getPartialSumsList(), PartialSumMessage::getId))
