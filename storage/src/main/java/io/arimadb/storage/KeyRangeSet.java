@@ -2,6 +2,8 @@ package io.arimadb.storage;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,7 +19,8 @@ public record KeyRangeSet(List<KeyRange> ranges) {
     public static final KeyRangeSet EMPTY = of();
     public static final KeyRangeSet ALL = of(KeyRange.ALL);
 
-    private static final int BUCKET_BITS = 8;
+    private static final int MIN_BUCKET_BITS = 8;
+    private static final int MAX_BUCKET_BITS = 14;
 
     public KeyRangeSet {
         List<KeyRange> merged = new ArrayList<>();
@@ -33,11 +36,15 @@ public record KeyRangeSet(List<KeyRange> ranges) {
         return new KeyRangeSet(List.of(ranges));
     }
 
-    /** Returns few ranges that cover the first {@code count} keys, which lie in {@code extent} in any order. */
-    public static KeyRangeSet coverKeys(long[] keys, int count, KeyRange extent) {
+    /**
+     * Returns at most {@code maxRangeCount} ranges that cover the first {@code count} keys, which lie in {@code extent} in any
+     * order. Ranges are at least 1/256 of the extent apart, or 1/16,384 for that many keys.
+     */
+    public static KeyRangeSet coverKeys(long[] keys, int count, KeyRange extent, int maxRangeCount) {
+        int bucketBits = Math.clamp(IntMath.log2(count, RoundingMode.FLOOR), MIN_BUCKET_BITS, MAX_BUCKET_BITS);
         int shift =
-                Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(extent.lastKey() - extent.firstKey()) - BUCKET_BITS);
-        LongSummaryStatistics[] buckets = new LongSummaryStatistics[1 << BUCKET_BITS];
+                Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(extent.lastKey() - extent.firstKey()) - bucketBits);
+        LongSummaryStatistics[] buckets = new LongSummaryStatistics[1 << bucketBits];
         Arrays.setAll(buckets, _ -> new LongSummaryStatistics());
         for (int i = 0; i < count; i++) {
             buckets[(int) ((keys[i] - extent.firstKey()) >>> shift)].accept(keys[i]);
@@ -52,7 +59,7 @@ public record KeyRangeSet(List<KeyRange> ranges) {
                                 : range);
             }
         }
-        return new KeyRangeSet(ranges);
+        return new KeyRangeSet(ranges).coarsen(maxRangeCount);
     }
 
     public boolean isEmpty() {

@@ -3,6 +3,7 @@ package io.arimadb.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -29,6 +30,23 @@ class KeyRangeSetTest {
         assertThat(listKeys(set.subtractFrom(query))).isEqualTo(remainingKeys);
         assertThat(set.encloses(query)).isEqualTo(remainingKeys.isEmpty());
         assertThat(set.overlaps(query)).isEqualTo(remainingKeys.size() < queryKeys.size());
+    }
+
+    @Example
+    void coverOfScatteredDaysLeavesOutMostKeys() {
+        long[] keys = new Random(1)
+                .longs(500, 0, 20_000_000)
+                .flatMap(day -> LongStream.range(48 * day, 48 * day + 48))
+                .toArray();
+        KeyRange extent = new KeyRange(0, 48 * 20_000_000L);
+
+        KeyRangeSet fine = KeyRangeSet.coverKeys(keys, keys.length, extent, 1024);
+        KeyRangeSet coarse = KeyRangeSet.coverKeys(keys, keys.length, extent, 16);
+
+        assertThat(LongStream.of(keys)).allMatch(fine::contains).allMatch(coarse::contains);
+        assertThat(fine.ranges().stream().mapToDouble(KeyRange::countKeys).sum())
+                .isLessThan(extent.countKeys() / 100);
+        assertThat(coarse.ranges()).hasSize(16);
     }
 
     @Example

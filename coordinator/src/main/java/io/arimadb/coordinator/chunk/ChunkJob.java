@@ -1,11 +1,10 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.function.Predicate;
-
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** An idempotent operation on each of some chunks, which are known by their index in {@link #getChunks()}. */
 public interface ChunkJob {
@@ -31,11 +30,12 @@ public interface ChunkJob {
     ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 
     /** As {@link #createRequest}, for a worker that takes over from a preempted one, and holds the chunks that match {@code isHeld}. */
- default ListenableFuture<ProcessChunksRequest.Builder> createContinuation(List<Integer> indexes, Predicate<Chunk> isHeld) {
- return createRequest(indexes);
- }
+    default ListenableFuture<ProcessChunksRequest.Builder> createContinuation(
+            List<Integer> indexes, Predicate<Chunk> isHeld) {
+        return createRequest(indexes);
+    }
 
- /** Takes the results of a worker's response. Some may be for chunks that are done already. */
+    /** Takes the results of a worker's response. Some may be for chunks that are done already. */
     void acceptResponse(int workerId, ProcessChunksResponse response);
 
     boolean isDone(int index);

@@ -1,16 +1,13 @@
 package io.arimadb.coordinator.chunk;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.ConcurrentHashMultiset;
-import java.util.HashSet;
-import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.ListenableFuture;
-import java.util.Objects;
-
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -19,10 +16,12 @@ import io.arimadb.rpc.proto.LoadedChunk;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -39,9 +38,9 @@ final class ChunkPlacement {
     private final ChunkRegistry registry;
     private final SortedRanges sortedRanges;
     /** One element for each running attempt of any job. */
- private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
+    private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
 
- private int nextTargetIndex;
+    private int nextTargetIndex;
 
     /**
      * One worker's share of a job.
@@ -53,7 +52,9 @@ final class ChunkPlacement {
     record Assignment(
             WorkerStatus worker,
             List<Integer> indexes,
-            Set<Chunk> absentChunks, Set<Integer> holderIds, @Nullable BlockSources sources) {
+            Set<Chunk> absentChunks,
+            Set<Integer> holderIds,
+            @Nullable BlockSources sources) {
         Assignment withIndexes(List<Integer> newIndexes) {
             return new Assignment(worker, newIndexes, absentChunks, holderIds, sources);
         }
@@ -93,7 +94,8 @@ final class ChunkPlacement {
             List<Chunk> chunks,
             List<Integer> indexes,
             WorkerSet workers,
-            SetMultimap<Chunk, Integer> evictingWorkerIds, Map<Integer, Double> helperRates) {
+            SetMultimap<Chunk, Integer> evictingWorkerIds,
+            Map<Integer, Double> helperRates) {
         if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
@@ -106,14 +108,20 @@ final class ChunkPlacement {
         Map<Integer, Assignment> assignments = new LinkedHashMap<>();
         synchronized (registry) {
             unheld.forEach(chunk -> chunk.replicaIds = replicas.getOrDefault(chunk, List.of()));
-            int[] workerIds = divideBetweenHelpers(selected, workers, helperRates).orElseGet(() -> chooseWorkers(selected, workers));
+            int[] workerIds = divideBetweenHelpers(selected, workers, helperRates)
+                    .orElseGet(() -> chooseWorkers(selected, workers));
             for (int i = 0; i < workerIds.length; i++) {
                 Chunk chunk = selected.get(i);
                 Assignment assignment = assignments.computeIfAbsent(
                         workerIds[i],
-                        id -> new Assignment(workers.getStatus(id), new ArrayList<>(), new LinkedHashSet<>(), new HashSet<>(), null));
+                        id -> new Assignment(
+                                workers.getStatus(id),
+                                new ArrayList<>(),
+                                new LinkedHashSet<>(),
+                                new HashSet<>(),
+                                null));
                 assignment.indexes.add(indexes.get(i));
- assignment.holderIds.addAll(chunk.bootIdsByHolder.keySet());
+                assignment.holderIds.addAll(chunk.bootIdsByHolder.keySet());
                 if (!chunk.isHeldBy(assignment.worker) || evictingWorkerIds.containsEntry(chunk, workerIds[i])) {
                     assignment.absentChunks.add(chunk);
                     recordBuilder(chunk, workerIds[i]);
@@ -126,8 +134,8 @@ final class ChunkPlacement {
         BlockSources sources =
                 absent.isEmpty() ? null : new BlockSources(cluster, layout.get(), ChunkBuilds.getKeys(absent), workers);
         return assignments.values().stream()
-                .map(assignment ->
-                        new Assignment(assignment.worker, assignment.indexes, assignment.absentChunks, assignment.holderIds, sources))
+                .map(assignment -> new Assignment(
+                        assignment.worker, assignment.indexes, assignment.absentChunks, assignment.holderIds, sources))
                 .toList();
     }
 
@@ -141,18 +149,22 @@ final class ChunkPlacement {
     }
 
     /** Counts the worker as busy until {@code call} ends. */
- void trackAttempt(int workerId, ListenableFuture<?> call) {
- busyWorkerIds.add(workerId);
- call.addListener(() -> busyWorkerIds.remove(workerId), MoreExecutors.directExecutor());
- }
+    void trackAttempt(int workerId, ListenableFuture<?> call) {
+        busyWorkerIds.add(workerId);
+        call.addListener(() -> busyWorkerIds.remove(workerId), MoreExecutors.directExecutor());
+    }
 
- boolean isBusy(int workerId) { return busyWorkerIds.contains(workerId); }
+    boolean isBusy(int workerId) {
+        return busyWorkerIds.contains(workerId);
+    }
 
- boolean isHeldBy(Chunk chunk, WorkerStatus worker) {
- synchronized (registry) { return chunk.isHeldBy(worker); }
- }
+    boolean isHeldBy(Chunk chunk, WorkerStatus worker) {
+        synchronized (registry) {
+            return chunk.isHeldBy(worker);
+        }
+    }
 
- Optional<Integer> findHolder(Chunk chunk, WorkerSet workers) {
+    Optional<Integer> findHolder(Chunk chunk, WorkerSet workers) {
         synchronized (registry) {
             return chunk.getHolders(workers).stream()
                     .filter(workers::isPreferred)
@@ -196,17 +208,23 @@ final class ChunkPlacement {
     }
 
     /** Returns nothing if some chunk has no holder among the helpers. */
- private static Optional<int[]> divideBetweenHelpers(List<Chunk> chunks, WorkerSet workers, Map<Integer, Double> helperRates) {
- List<List<Integer>> candidates = new ArrayList<>();
- for (Chunk chunk : chunks) {
-   List<Integer> helperIds = chunk.getHolders(workers).stream().filter(id -> helperRates.containsKey(id) && workers.isPreferred(id)).toList();
-   if (helperIds.isEmpty()) { return Optional.empty(); }
-   candidates.add(helperIds);
- }
- return Optional.of(RunSplitter.assignWorkers(chunks, candidates, id -> Objects.requireNonNull(helperRates.get(id))));
- }
+    private static Optional<int[]> divideBetweenHelpers(
+            List<Chunk> chunks, WorkerSet workers, Map<Integer, Double> helperRates) {
+        List<List<Integer>> candidates = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            List<Integer> helperIds = chunk.getHolders(workers).stream()
+                    .filter(id -> helperRates.containsKey(id) && workers.isPreferred(id))
+                    .toList();
+            if (helperIds.isEmpty()) {
+                return Optional.empty();
+            }
+            candidates.add(helperIds);
+        }
+        return Optional.of(
+                RunSplitter.assignWorkers(chunks, candidates, id -> Objects.requireNonNull(helperRates.get(id))));
+    }
 
- private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
+    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
         List<List<Integer>> candidates =
                 new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers)));
         spreadChunks(chunks, candidates, workers.getPlacementTargets());

@@ -1,8 +1,5 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.Map;
-import java.util.Optional;
-
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.HashMultimap;
@@ -25,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ final class ScheduledChunkJob implements Job {
     private final List<Chunk> chunks;
     private final int treeMergeWorkerCount;
     private final HedgePolicy hedgePolicy = new HedgePolicy();
- private final WorkSharing sharing;
+    private final WorkSharing sharing;
     private final List<WorkerSpeeds.Sample> speedSamples = new ArrayList<>();
     /** The workers that have reported a chunk as missing. Another job may list them as holders again before they evict it again. */
     private final SetMultimap<Chunk, Integer> evictingWorkerIds = HashMultimap.create();
@@ -58,7 +57,7 @@ final class ScheduledChunkJob implements Job {
         this.job = job;
         this.chunks = job.getChunks();
         this.treeMergeWorkerCount = treeMergeWorkerCount;
- sharing = new WorkSharing(cluster, placement::isBusy);
+        sharing = new WorkSharing(cluster, placement::isBusy);
     }
 
     /** Records the workers' speeds, and returns the number of times that a chunk was retried or hedged. */
@@ -85,13 +84,19 @@ final class ScheduledChunkJob implements Job {
         }
         WorkerSet workers = selectWorkers(state);
         Map<Integer, Double> helperRates = Map.copyOf(sharing.getHelperRates());
- List<ChunkAttempt> attempts;
- try {
-            attempts = placement.assignChunks(context, chunks, candidates, workers, evictingWorkerIds, helperRates).stream()
-                    .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
-                    .filter(assignment -> !assignment.indexes().isEmpty())
-                    .map(assignment -> new ChunkAttempt(assignment, state, helperRates.containsKey(assignment.worker().id())))
-                    .toList();
+        List<ChunkAttempt> attempts;
+        try {
+            attempts =
+                    placement
+                            .assignChunks(context, chunks, candidates, workers, evictingWorkerIds, helperRates)
+                            .stream()
+                            .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
+                            .filter(assignment -> !assignment.indexes().isEmpty())
+                            .map(assignment -> new ChunkAttempt(
+                                    assignment,
+                                    state,
+                                    helperRates.containsKey(assignment.worker().id())))
+                            .toList();
         } catch (ArimadbException e) {
             state.clearAvoidedWorkers();
             state.postponeAssignment(e);
@@ -131,20 +136,20 @@ final class ScheduledChunkJob implements Job {
         private final Assignment assignment;
         private final HedgePolicy.Work work;
         private final JobState state;
- private final boolean isContinuation;
- private @Nullable RelayGroup relayGroup;
+        private final boolean isContinuation;
+        private @Nullable RelayGroup relayGroup;
         private boolean isStraggler;
         private long startNanos;
         /** Only a pass takes a time that depends on the rows and on the worker's speed. */
         private volatile boolean isPass;
 
- private volatile @Nullable PassId preemptiblePassId;
+        private volatile @Nullable PassId preemptiblePassId;
 
         /** Creating the request may wait for other workers, which does not count against this one. */
         private volatile long preparationNanos = Long.MAX_VALUE;
 
         ChunkAttempt(Assignment assignment, JobState state, boolean isContinuation) {
- this.isContinuation = isContinuation;
+            this.isContinuation = isContinuation;
             this.assignment = assignment;
             this.state = state;
             this.work = measureWork(assignment.indexes());
@@ -166,19 +171,22 @@ final class ScheduledChunkJob implements Job {
             startNanos = clock.getNanos();
             // On the executor, the requests of a wide fan-out are built and serialized in parallel.
             Executor executor = cluster.getScheduler().getExecutor();
-            ListenableFuture<ProcessChunksResponse> call = FluentFuture.from(Futures.submitAsync(this::createRequest, executor))
+            ListenableFuture<ProcessChunksResponse> call = FluentFuture.from(
+                            Futures.submitAsync(this::createRequest, executor))
                     .transformAsync(
                             request -> {
                                 preparationNanos = clock.getNanos() - startNanos;
                                 isPass = request.getTasksCount() > 0;
                                 preemptiblePassId = request.getIsPreemptible() ? request.getPassId() : null;
- addBuild(request);
- return routeRequest(request.setQueueKey(context.getQueueKey()).build());
- }, directExecutor());
- placement.trackAttempt(getWorkerId(), call);
- sharing.addAttempt(assignment, () -> Optional.ofNullable(preemptiblePassId));
- return call;
- }
+                                addBuild(request);
+                                return routeRequest(request.setQueueKey(context.getQueueKey())
+                                        .build());
+                            },
+                            directExecutor());
+            placement.trackAttempt(getWorkerId(), call);
+            sharing.addAttempt(assignment, () -> Optional.ofNullable(preemptiblePassId));
+            return call;
+        }
 
         @Override
         public void acceptResult(ProcessChunksResponse response, long elapsedNanos) {
@@ -200,11 +208,18 @@ final class ScheduledChunkJob implements Job {
                 HedgePolicy.Work doneWork = measureWork(doneIndexes);
                 hedgePolicy.recordCompletion(doneWork, elapsedNanos - preparationNanos);
                 addSpeedSample(doneWork, elapsedNanos);
- }
- if (preemptiblePassId != null) {
- sharing.recordResult(getWorkerId(), doneIndexes.stream().mapToLong(index -> chunks.get(index).storedRowCount).sum(), elapsedNanos);
- if (doneIndexes.size() == assignment.indexes().size()) { sharing.offerHelp(getWorkerId()); }
- }
+            }
+            if (preemptiblePassId != null) {
+                sharing.recordResult(
+                        getWorkerId(),
+                        doneIndexes.stream()
+                                .mapToLong(index -> chunks.get(index).storedRowCount)
+                                .sum(),
+                        elapsedNanos);
+                if (doneIndexes.size() == assignment.indexes().size()) {
+                    sharing.offerHelp(getWorkerId());
+                }
+            }
         }
 
         @Override
@@ -247,10 +262,13 @@ final class ScheduledChunkJob implements Job {
         }
 
         private ListenableFuture<ProcessChunksRequest.Builder> createRequest() {
- return isContinuation ? job.createContinuation(assignment.indexes(), chunk -> placement.isHeldBy(chunk, assignment.worker())) : job.createRequest(assignment.indexes());
- }
+            return isContinuation
+                    ? job.createContinuation(
+                            assignment.indexes(), chunk -> placement.isHeldBy(chunk, assignment.worker()))
+                    : job.createRequest(assignment.indexes());
+        }
 
- private HedgePolicy.Work measureWork(List<Integer> indexes) {
+        private HedgePolicy.Work measureWork(List<Integer> indexes) {
             long rowCount = 0;
             long localBuildRowCount = 0;
             long remoteBuildRowCount = 0;

@@ -1,18 +1,17 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.HashMap;
-import java.util.function.IntPredicate;
-import java.util.function.Supplier;
-import java.util.Map;
-import java.util.Comparator;
-import io.micrometer.core.instrument.Metrics;
 import com.google.common.collect.Maps;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-
 import io.arimadb.coordinator.chunk.ChunkPlacement.Assignment;
 import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.PreemptRequest;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * Evens out the end of one pass. When a worker becomes idle, another whose chunks it also holds is <i>preempted</i>: that one
@@ -44,16 +43,17 @@ final class WorkSharing {
     }
 
     void addAttempt(Assignment assignment, Supplier<Optional<PassId>> passId) {
-        if (assignment.indexes().size() >= MIN_CHUNK_COUNT && assignment.absentChunks().isEmpty()) {
+        if (assignment.indexes().size() >= MIN_CHUNK_COUNT
+                && assignment.absentChunks().isEmpty()) {
             candidatesByWorker.put(assignment.worker().id(), new Candidate(assignment, passId));
         }
     }
 
     /** A worker that finished nothing may have evicted the chunk of a history, so it gets ordinary requests again. */
- void recordResult(int workerId, long doneRowCount, long elapsedNanos) {
- candidatesByWorker.remove(workerId);
- ratesByWorker.compute(workerId, (_, _) -> doneRowCount == 0 ? null : doneRowCount / (elapsedNanos + 1.0));
- }
+    void recordResult(int workerId, long doneRowCount, long elapsedNanos) {
+        candidatesByWorker.remove(workerId);
+        ratesByWorker.compute(workerId, (_, _) -> doneRowCount == 0 ? null : doneRowCount / (elapsedNanos + 1.0));
+    }
 
     /** Preempts the attempt that should take longest, of those that {@code workerId} can help if it is idle. */
     void offerHelp(int workerId) {
@@ -61,9 +61,11 @@ final class WorkSharing {
             return;
         }
         candidatesByWorker.values().stream()
-                .filter(candidate -> candidate.assignment.holderIds().contains(workerId) && candidate.passId.get().isPresent())
-                .max(Comparator.comparingDouble(candidate ->
-                        candidate.assignment.indexes().size() / cluster.speeds().getCapacity(candidate.assignment.worker())))
+                .filter(candidate -> candidate.assignment.holderIds().contains(workerId)
+                        && candidate.passId.get().isPresent())
+                .max(Comparator.comparingDouble(
+                        candidate -> candidate.assignment.indexes().size()
+                                / cluster.speeds().getCapacity(candidate.assignment.worker())))
                 .ifPresent(this::preemptAttempt);
     }
 
@@ -78,7 +80,9 @@ final class WorkSharing {
         candidatesByWorker.remove(workerId);
         hasPreempted = true;
         Metrics.counter("arimadb.chunk.preemptions").increment();
-        PreemptRequest request = PreemptRequest.newBuilder().setPassId(candidate.passId.get().orElseThrow()).build();
+        PreemptRequest request = PreemptRequest.newBuilder()
+                .setPassId(candidate.passId.get().orElseThrow())
+                .build();
         var _ = cluster.client().startCall(workerId, stub -> stub.preemptPass(request));
     }
 }

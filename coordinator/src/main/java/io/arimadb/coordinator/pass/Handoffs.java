@@ -27,9 +27,11 @@ final class Handoffs {
     }
 
     /** Returns whether no chunk hands a state to another. */
- boolean isEmpty() { return groupLength == 1; }
+    boolean isEmpty() {
+        return groupLength == 1;
+    }
 
- /** Keeps the outputs of the last chunk of {@code node}, whose successor is not done. */
+    /** Keeps the outputs of the last chunk of {@code node}, whose successor is not done. */
     void addOutputs(MergeNode node) {
         if (node.getEndChunkIndex() % groupLength != 0) {
             outputsBySuccessor.putIfAbsent(

@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.pass;
 
-import java.util.function.Predicate;
-
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.util.concurrent.Futures;
@@ -14,7 +12,7 @@ import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Collects one pass. A result of another pass, or of other chunks than the series', is ignored and computed again. */
 final class PassJob implements ChunkJob {
@@ -28,10 +26,10 @@ final class PassJob implements ChunkJob {
     /** All chunks below this index are done. */
     private int doneCount;
 
- interface RequestFactory {
- /** The worker reads a history itself from a chunk that matches {@code isHeld}. */
- ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes, Predicate<Chunk> isHeld);
- }
+    interface RequestFactory {
+        /** The worker reads a history itself from a chunk that matches {@code isHeld}. */
+        ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes, Predicate<Chunk> isHeld);
+    }
 
     PassJob(
             PassId passId,
@@ -58,11 +56,17 @@ final class PassJob implements ChunkJob {
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
         return createContinuation(indexes, _ -> false);
- }
+    }
 
- @Override
- public ListenableFuture<ProcessChunksRequest.Builder> createContinuation(List<Integer> indexes, Predicate<Chunk> isHeld) {
- return Futures.transform(requestFactory.createRequest(indexes, isHeld), request -> request.setPassId(passId).setIsPreemptible(handoffs.isEmpty() && windowLength >= getChunks().size()).addAllSegmentBoundaries(tree.getSegmentBoundaries()),
+    @Override
+    public ListenableFuture<ProcessChunksRequest.Builder> createContinuation(
+            List<Integer> indexes, Predicate<Chunk> isHeld) {
+        return Futures.transform(
+                requestFactory.createRequest(indexes, isHeld),
+                request -> request.setPassId(passId)
+                        .setIsPreemptible(handoffs.isEmpty()
+                                && windowLength >= getChunks().size())
+                        .addAllSegmentBoundaries(tree.getSegmentBoundaries()),
                 directExecutor());
     }
 

@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.pass;
 
-import java.util.function.Predicate;
-
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.Lists;
@@ -43,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -179,7 +178,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
      * needs its history sent; the worker has the rest.
      */
     private ListenableFuture<ProcessChunksRequest.Builder> createRequest(
-            List<PassTask> tasks, Handoffs handoffs, List<Integer> indexes, IntPredicate readsFromPeers, Predicate<Chunk> isHeld) {
+            List<PassTask> tasks,
+            Handoffs handoffs,
+            List<Integer> indexes,
+            IntPredicate readsFromPeers,
+            Predicate<Chunk> isHeld) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         tasks.forEach(task -> request.addTasks(TaskMessages.toMessage(task.task())));
         int historyLength = getHistoryLength(tasks);
@@ -192,10 +195,15 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             PassInput.Builder pass = PassInput.newBuilder()
                     .setFirstRowIndex(sequence.getFirstRowIndex(index))
                     .addAllChunkInputs(ChunkMessages.encodeArrays(handoffs.getInputs(index, hasPredecessor)));
-            if (!hasPredecessor && historyLength > 0 && sequence.getChunkRowCount(index - 1) >= historyLength && isHeld.test(sequence.getChunks().get(index - 1))) {
- pass.setHistoryChunk(sequence.getReference(index - 1).view());
- }
- ChunkItem item = sequence.getReference(index).createItem().setIndex(index)
+            if (!hasPredecessor
+                    && historyLength > 0
+                    && sequence.getChunkRowCount(index - 1) >= historyLength
+                    && isHeld.test(sequence.getChunks().get(index - 1))) {
+                pass.setHistoryChunk(sequence.getReference(index - 1).view());
+            }
+            ChunkItem item = sequence.getReference(index)
+                    .createItem()
+                    .setIndex(index)
                     .setPass(pass)
                     .build();
             int sentHistoryLength = hasPredecessor || pass.hasHistoryChunk() ? 0 : historyLength;

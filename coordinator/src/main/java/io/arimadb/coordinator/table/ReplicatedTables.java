@@ -26,6 +26,9 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     /** Rows being written take at most this part of the heap. Sorting and encoding need about three times as much. */
     private static final int HEAP_DIVISOR = 16;
 
+    private static final int MIN_COVER_RANGE_COUNT = 16;
+    private static final int MAX_COVER_RANGE_COUNT = 1024;
+
     /** A write frees its buffer's reservation, so it is charged without waiting. */
     private static final String WRITE_USER = "(writes)";
 
@@ -142,8 +145,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 return BlockEncoder.encode(id, rows, keyColumnIndex);
             }
         });
-        KeyRangeSet occupiedKeys =
-                KeyRangeSet.coverKeys(rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange());
+        // The limit falls with each block, so that the commit of a large load stays small.
+        int maxRangeCount = Math.max(MIN_COVER_RANGE_COUNT, MAX_COVER_RANGE_COUNT / (id.sequence() + 1));
+        KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
+                rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange(), maxRangeCount);
         WrittenBlock written;
         try (var _ = budget.chargeBytes(WRITE_USER, "sending a block", block.bytes().length)) {
             written = client.retryWhileUnavailable(

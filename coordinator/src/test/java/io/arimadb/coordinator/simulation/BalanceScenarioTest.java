@@ -38,7 +38,7 @@ class BalanceScenarioTest {
             worker.passNanosPerChunk = (long) (PASS_NANOS_PER_CHUNK * (worker.id % 3 == 0 ? 2.3 : 1));
         }
         double equalShareSeconds = SimulatedSearch.PASS_COUNT * CHUNKS_PER_WORKER * 2.3 * PASS_NANOS_PER_CHUNK / 1e9;
- measureSearches(11);
+        measureSearches(11);
         long builtCount = sumOverWorkers(chunks -> chunks.builtChunkCount);
         double balancedSeconds = measureSearches(30);
 
@@ -61,21 +61,21 @@ class BalanceScenarioTest {
     }
 
     /** The slow workers change with each search, so their measured speeds predict nothing. */
- @Test
- void idleWorkersShareTheChunksOfOneThatIsBrieflySlow() {
- loadTable();
- double normalSeconds = measureSearches(10);
- double slowedSeconds = 0;
- for (int i = 0; i < 10; i++) {
- slowedSeconds += runSearchAfter(worker -> worker.slowdownFactor = 2) / 10;
- }
+    @Test
+    void idleWorkersShareTheChunksOfOneThatIsBrieflySlow() {
+        loadTable();
+        double normalSeconds = measureSearches(10);
+        double slowedSeconds = 0;
+        for (int i = 0; i < 10; i++) {
+            slowedSeconds += runSearchAfter(worker -> worker.slowdownFactor = 2) / 10;
+        }
 
- // Perfect shares would take 1.2 times as long, and a hedge almost twice.
- assertThat(slowedSeconds).isLessThan(1.4 * normalSeconds);
- }
+        // Perfect shares would take 1.2 times as long, and a hedge almost twice.
+        assertThat(slowedSeconds).isLessThan(1.4 * normalSeconds);
+    }
 
- @Test
- void eachChunkGetsOneSecondCopy() {
+    @Test
+    void eachChunkGetsOneSecondCopy() {
         loadTable();
         cluster.loop.runFor(Duration.ofMinutes(5));
 

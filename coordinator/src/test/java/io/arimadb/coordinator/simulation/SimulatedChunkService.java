@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.simulation;
 
-import java.util.HashSet;
-
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.kernel.RecurrenceTask;
@@ -26,6 +24,7 @@ import io.arimadb.rpc.proto.RelayRequest;
 import io.arimadb.rpc.proto.RelayResponse;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,7 @@ final class SimulatedChunkService {
     private final SequencedMap<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
 
     private ProcessChunksResponse previousPassResponse;
- private Set<ChunkItem> omittedItems = Set.of();
+    private Set<ChunkItem> omittedItems = Set.of();
 
     private record StoredChunk(double value, boolean isSpare) {}
 
@@ -98,16 +97,16 @@ final class SimulatedChunkService {
 
     /** A pass is sometimes answered by a duplicate of the previous pass's reply. */
     ProcessChunksResponse processChunks(ProcessChunksRequest request) {
- return processChunks(request, request.getItemsCount());
- }
+        return processChunks(request, request.getItemsCount());
+    }
 
- /** Runs only the {@code itemCount} items in the middle, as after a preemption. */
- ProcessChunksResponse processChunks(ProcessChunksRequest request, int itemCount) {
- int firstPosition = (request.getItemsCount() - itemCount) / 2;
- omittedItems = new HashSet<>(request.getItemsList());
- request.getItemsList().subList(firstPosition, firstPosition + itemCount).forEach(omittedItems::remove);
- ProcessChunksResponse response = computeResponse(request);
- omittedItems = Set.of();
+    /** Runs only the {@code itemCount} items in the middle, as after a preemption. */
+    ProcessChunksResponse processChunks(ProcessChunksRequest request, int itemCount) {
+        int firstPosition = (request.getItemsCount() - itemCount) / 2;
+        omittedItems = new HashSet<>(request.getItemsList());
+        request.getItemsList().subList(firstPosition, firstPosition + itemCount).forEach(omittedItems::remove);
+        ProcessChunksResponse response = computeResponse(request);
+        omittedItems = Set.of();
         if (request.getTasksCount() == 0) {
             return response;
         }
@@ -223,10 +222,14 @@ final class SimulatedChunkService {
                 Arrays.fill(values, chunk.value);
                 response.addResultsBuilder().setIndex(item.getIndex()).setValues(ChunkMessages.encodeDoubles(values));
             } else if (omittedItems.contains(item)) {
- cluster.recordSituation(Situation.PASS_PREEMPTED, true);
- } else if (item.getPass().hasHistoryChunk()) {
- Optional.ofNullable(chunksById.get(item.getPass().getHistoryChunk().getId())).flatMap(predecessor -> runTask(request, item, chunk.value, predecessor.value, outputsByIndex)).ifPresent(nodeSink);
- } else if (item.getPass().hasHistory()) { double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
+                cluster.recordSituation(Situation.PASS_PREEMPTED, true);
+            } else if (item.getPass().hasHistoryChunk()) {
+                Optional.ofNullable(
+                                chunksById.get(item.getPass().getHistoryChunk().getId()))
+                        .flatMap(predecessor -> runTask(request, item, chunk.value, predecessor.value, outputsByIndex))
+                        .ifPresent(nodeSink);
+            } else if (item.getPass().hasHistory()) {
+                double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
                 runTask(request, item, chunk.value, history[history.length - 1], outputsByIndex)
                         .ifPresent(nodeSink);
             } else if (item.getIndex() == 0 || previous != null) {

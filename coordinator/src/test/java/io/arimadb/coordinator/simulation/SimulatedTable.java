@@ -105,7 +105,7 @@ final class SimulatedTable {
     private WrittenBlock writeBlock(BlockId id, Rows rows) {
         WrittenBlock.Builder block = cluster.createBlock(id, rows);
         long[] keys = rows.list().stream().mapToLong(Rows.Row::key).toArray();
-        KeyRangeSet.coverKeys(keys, keys.length, rows.getKeyRange())
+        KeyRangeSet.coverKeys(keys, keys.length, rows.getKeyRange(), 16)
                 .ranges()
                 .forEach(range -> block.addOccupiedRanges(BlockMessages.toMessage(range)));
         EncodedBlock encoded = new EncodedBlock(

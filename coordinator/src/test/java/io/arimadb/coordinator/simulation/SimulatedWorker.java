@@ -1,12 +1,10 @@
 package io.arimadb.coordinator.simulation;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BuildChunksRequest;
@@ -16,7 +14,6 @@ import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
-import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.PreemptRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ReduceSumsRequest;
@@ -26,8 +23,10 @@ import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A worker's process: its faults, its heartbeats and the timing of its calls. */
@@ -52,15 +51,15 @@ final class SimulatedWorker {
     private final Set<SimulatedCall<?, ?>> openCalls = new LinkedHashSet<>();
     private final List<Runnable> deferredActions = new ArrayList<>();
     private final Map<SimulatedCall<?, ?>, RunningPass> preemptiblePasses = new LinkedHashMap<>();
- private State state = State.RUNNING;
+    private State state = State.RUNNING;
     private long stateVersion;
     private long bootId = 1;
 
     private record RunningPass(ProcessChunksRequest request, long startNanos, long durationNanos) {}
 
- private record PreemptedPass(ProcessChunksRequest request, int itemCount) {}
+    private record PreemptedPass(ProcessChunksRequest request, int itemCount) {}
 
- private enum State {
+    private enum State {
         RUNNING,
         /** Answers nothing and sends no heartbeats. */
         PAUSED,
@@ -99,7 +98,7 @@ final class SimulatedWorker {
         enterState(State.CRASHED);
         openCalls.forEach(SimulatedCall::resetConnection);
         openCalls.clear();
- preemptiblePasses.clear();
+        preemptiblePasses.clear();
         deferredActions.clear();
         chunks.evictChunks();
         blocks.recordCrash();
@@ -141,23 +140,25 @@ final class SimulatedWorker {
         long receivingBootId = bootId;
         long nanos = (long) (estimateNanos(request) * slowdownFactor * cluster.random.nextDouble(0.8, 1.25));
         cluster.loop.schedule(nanos, () -> respond(request, call, receivingBootId));
- if (request instanceof ProcessChunksRequest pass && pass.getIsPreemptible()) {
- preemptiblePasses.put(call, new RunningPass(pass, cluster.loop.getNanos(), nanos));
- }
- }
+        if (request instanceof ProcessChunksRequest pass && pass.getIsPreemptible()) {
+            preemptiblePasses.put(call, new RunningPass(pass, cluster.loop.getNanos(), nanos));
+        }
+    }
 
- /** A call is answered after its next chunk. Its full response is then ignored. */
- private Acknowledgement preemptPass(PreemptRequest request) {
- long receivingBootId = bootId;
- preemptiblePasses.forEach((call, pass) -> {
- long nanosPerItem = pass.durationNanos / pass.request.getItemsCount() + 1;
- long itemCount = (cluster.loop.getNanos() - pass.startNanos) / nanosPerItem + 1;
- if (pass.request.getPassId().equals(request.getPassId()) && itemCount + 1 < pass.request.getItemsCount()) {
- cluster.loop.schedule(nanosPerItem, () -> respond(new PreemptedPass(pass.request, (int) itemCount), call, receivingBootId));
- }
- });
- return Acknowledgement.getDefaultInstance();
- }
+    /** A call is answered after its next chunk. Its full response is then ignored. */
+    private Acknowledgement preemptPass(PreemptRequest request) {
+        long receivingBootId = bootId;
+        preemptiblePasses.forEach((call, pass) -> {
+            long nanosPerItem = pass.durationNanos / pass.request.getItemsCount() + 1;
+            long itemCount = (cluster.loop.getNanos() - pass.startNanos) / nanosPerItem + 1;
+            if (pass.request.getPassId().equals(request.getPassId()) && itemCount + 1 < pass.request.getItemsCount()) {
+                cluster.loop.schedule(
+                        nanosPerItem,
+                        () -> respond(new PreemptedPass(pass.request, (int) itemCount), call, receivingBootId));
+            }
+        });
+        return Acknowledgement.getDefaultInstance();
+    }
 
     private void respond(Object request, SimulatedCall<?, ?> call, long receivingBootId) {
         if (receivingBootId != bootId) {
@@ -173,7 +174,7 @@ final class SimulatedWorker {
             return;
         }
         openCalls.remove(call);
- preemptiblePasses.remove(call);
+        preemptiblePasses.remove(call);
         try {
             call.sendResponses(
                     request instanceof RelayRequest relayed
@@ -188,8 +189,8 @@ final class SimulatedWorker {
         return switch (message) {
             case ProcessChunksRequest request -> chunks.processChunks(request);
             case PreemptRequest request -> preemptPass(request);
- case PreemptedPass pass -> chunks.processChunks(pass.request, pass.itemCount);
- case ReduceSumsResponse response -> response;
+            case PreemptedPass pass -> chunks.processChunks(pass.request, pass.itemCount);
+            case ReduceSumsResponse response -> response;
             case BuildChunksRequest request -> chunks.buildSpareChunks(request);
             case CountKeysRequest request -> exchange.countKeys(request);
             case SortRangesRequest request -> exchange.sortRanges(request);

@@ -42,7 +42,7 @@ final class ChunkProcessor {
     private final ChunkStore store;
     private final BudgetedCache statistics;
     private final FairExecutor executor;
- private final Preemptions preemptions;
+    private final Preemptions preemptions;
     private final BlockWriter blockWriter;
     private final ProcessChunksRequest request;
     private final List<ChunkTask> tasks;
@@ -51,12 +51,14 @@ final class ChunkProcessor {
     ChunkProcessor(
             ChunkStore store,
             BudgetedCache statistics,
-            FairExecutor executor, Preemptions preemptions, BlockWriter blockWriter,
+            FairExecutor executor,
+            Preemptions preemptions,
+            BlockWriter blockWriter,
             ProcessChunksRequest request) {
         this.store = store;
         this.statistics = statistics;
         this.executor = executor;
- this.preemptions = preemptions;
+        this.preemptions = preemptions;
         this.blockWriter = blockWriter;
         this.request = request;
         this.tasks = request.getTasksList().stream().map(TaskMessages::toTask).toList();
@@ -88,11 +90,12 @@ final class ChunkProcessor {
             }
         } else if (request.getPartialSumsCount() > 0) {
             storePartialSums(collector, concurrency);
- } else if (request.getIsPreemptible()) {
- try (Preemptions.Progress progress = preemptions.startRequest(request.getPassId(), request.getItemsCount())) {
- processChains(collector, concurrency, chain -> progress.runChunk(() -> runChain(chain, collector)));
- }
- } else {
+        } else if (request.getIsPreemptible()) {
+            try (Preemptions.Progress progress =
+                    preemptions.startRequest(request.getPassId(), request.getItemsCount())) {
+                processChains(collector, concurrency, chain -> progress.runChunk(() -> runChain(chain, collector)));
+            }
+        } else {
             processChains(collector, concurrency, chain -> runChain(chain, collector));
         }
         ProcessChunksResponse.Builder response = collector.createResponse().setPassId(request.getPassId());
@@ -107,9 +110,12 @@ final class ChunkProcessor {
      * items are left to the coordinator's next request.
      */
     private void processChains(ResponseCollector collector, int concurrency, Consumer<List<Integer>> operation) {
-        Map<Boolean, List<List<Integer>>> chainsByResidence = (request.getIsPreemptible() ? Preemptions.orderFromMiddle(listChains()) : listChains()).stream()
-                .collect(Collectors.partitioningBy(chain ->
-                        store.isInMemory(request.getItems(chain.getFirst()).getView())));
+        Map<Boolean, List<List<Integer>>> chainsByResidence = (request.getIsPreemptible()
+                        ? Preemptions.orderFromMiddle(listChains())
+                        : listChains())
+                .stream()
+                        .collect(Collectors.partitioningBy(chain -> store.isInMemory(
+                                request.getItems(chain.getFirst()).getView())));
         List<List<Integer>> chains = new ArrayList<>(chainsByResidence.getOrDefault(true, List.of()));
         chains.addAll(chainsByResidence.getOrDefault(false, List.of()));
         TaskGroup.mapConcurrently(chains, concurrency, chain -> {
@@ -265,7 +271,10 @@ final class ChunkProcessor {
             Optional<double[]> preceding = pass.hasHistory()
                     ? Optional.of(ChunkMessages.decodeDoubles(pass.getHistory()))
                     : store.readChunk(
-                            pass.hasHistoryChunk() ? pass.getHistoryChunk() : request.getItems(current - 1).getView(), chunk -> readTail(chunk.getValues(), maximumCount));
+                            pass.hasHistoryChunk()
+                                    ? pass.getHistoryChunk()
+                                    : request.getItems(current - 1).getView(),
+                            chunk -> readTail(chunk.getValues(), maximumCount));
             if (preceding.isEmpty()) {
                 return Optional.empty();
             }

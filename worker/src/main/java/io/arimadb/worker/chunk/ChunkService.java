@@ -51,7 +51,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BufferPool buffers;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
- private final Preemptions preemptions = new Preemptions(System::nanoTime);
+    private final Preemptions preemptions = new Preemptions(System::nanoTime);
 
     public ChunkService(
             ChunkStore store,
@@ -125,12 +125,15 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     @Override
- public void preemptPass(PreemptRequest request, StreamObserver<Acknowledgement> observer) {
- RpcCalls.respond(observer, () -> { preemptions.preemptRequests(request.getPassId()); return Acknowledgement.getDefaultInstance(); });
- }
+    public void preemptPass(PreemptRequest request, StreamObserver<Acknowledgement> observer) {
+        RpcCalls.respond(observer, () -> {
+            preemptions.preemptRequests(request.getPassId());
+            return Acknowledgement.getDefaultInstance();
+        });
+    }
 
- @Override
- public void reduceSums(ReduceSumsRequest request, StreamObserver<ReduceSumsResponse> observer) {
+    @Override
+    public void reduceSums(ReduceSumsRequest request, StreamObserver<ReduceSumsResponse> observer) {
         try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(observer, () -> partialSums.reduceSums(peers, request, reservation));
         }

@@ -1,13 +1,12 @@
 package io.arimadb.worker.chunk;
 
-import java.util.function.LongSupplier;
+import io.arimadb.rpc.proto.PassId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
-
-import io.arimadb.rpc.proto.PassId;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Lets the coordinator end a worker's request early, so that idle workers with second copies can share the chunks that it
@@ -52,7 +51,8 @@ final class Preemptions {
         private synchronized boolean tryStartChunk() {
             isStopped |= isPreempted
                     && finishedCount > 0
-                    && (nanoClock.getAsLong() - startNanos) / finishedCount * (chunkCount - startedCount) >= MIN_REMAINING_NANOS;
+                    && (nanoClock.getAsLong() - startNanos) / finishedCount * (chunkCount - startedCount)
+                            >= MIN_REMAINING_NANOS;
             startedCount++;
             return !isStopped;
         }
@@ -75,7 +75,9 @@ final class Preemptions {
 
     /** Has no effect on a request that starts later. */
     void preemptRequests(PassId passId) {
-        runningRequests.stream().filter(progress -> progress.passId.equals(passId)).forEach(Progress::preempt);
+        runningRequests.stream()
+                .filter(progress -> progress.passId.equals(passId))
+                .forEach(Progress::preempt);
     }
 
     /** Returns {@code chunks} from the middle outward. The two ends have their second copies on different workers. */
