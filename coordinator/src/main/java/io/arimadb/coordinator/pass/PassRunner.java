@@ -88,7 +88,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 windowLength,
                 historyWindow,
                 tree,
-(indexes, isHeld) -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add, isHeld));
+                (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add, isHeld));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {

@@ -153,8 +153,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     }
 
     private ProcessChunksResponse computeResponse(ProcessChunksRequest request, MemoryBudget.Reservation reservation) {
-return PeerHistories.addHistories(peers, statistics, request)
-.map(completed -> new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, completed)
+        return PeerHistories.addHistories(peers, statistics, request)
+                .map(completed -> new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, completed)
                         .process(reservation, budget.getMaxShareBytes() / 2))
                 .orElseGet(() -> ProcessChunksResponse.newBuilder()
                         .addAllFailedSumIds(Lists.transform(request.getPartialSumsList(), PartialSumMessage::getId))
