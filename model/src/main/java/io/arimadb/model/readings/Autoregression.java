@@ -1,6 +1,5 @@
 package io.arimadb.model.readings;
 
-import static io.arimadb.model.readings.WindowSums.DISTANCES_PER_SCAN;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
@@ -13,19 +12,12 @@ import java.util.function.IntToDoubleFunction;
  * @param deviation the root mean square of the residuals. The error of the weights adds the variance that it lacks
  */
 record Autoregression(int[] lags, double[] weights, double intercept, double deviation) {
-    /** Requires the first {@code count} of {@code values} to be nearly centered, and to outnumber the last lag and the number of lags together. */
-    static Autoregression fit(double[] values, int count, int[] lags) {
-        int maxLag = lags[lags.length - 1];
-        int equationCount = count - maxLag;
-        double[] means = new double[lags.length];
-        double sum = WindowSums.sumRange(values, maxLag, count);
-        for (int i = 0, lag = 0; i < lags.length; i++) {
-            for (; lag < lags[i]; lag++) {
-                sum += values[maxLag - lag - 1] - values[count - lag - 1];
-            }
-            means[i] = sum / equationCount;
-        }
-        double[][] covariances = computeProducts(values, count, lags);
+    /** Requires the sums of nearly centered values, with more equations than lags. Overwrites their products. */
+ static Autoregression fit(LaggedSums sums, int[] lags) {
+  int equationCount = sums.equationCount();
+  double[] means = new double[lags.length];
+  for (int i = 0; i < lags.length; i++) { means[i] = sums.sums()[i] / equationCount; }
+  double[][] covariances = sums.products();
         ProfileCholesky normalEquations = new ProfileCholesky(new int[lags.length - 1]);
         double[] rightSide = new double[lags.length - 1];
         for (int i = 0; i < lags.length; i++) {
@@ -177,32 +169,4 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
                 deviation);
     }
 
-    /** Returns the lower triangle of the products of the lagged columns. Pairs at one distance share a scan of the values. */
-    private static double[][] computeProducts(double[] values, int count, int[] lags) {
-        int maxLag = lags[lags.length - 1];
-        double[] totals = new double[maxLag + DISTANCES_PER_SCAN];
-        boolean[] isSummed = new boolean[maxLag / DISTANCES_PER_SCAN + 1];
-        double[][] products = new double[lags.length][];
-        for (int i = 0; i < lags.length; i++) {
-            products[i] = new double[i + 1];
-            for (int j = 0; j <= i; j++) {
-                if (j > 0 && lags[i - 1] == lags[i] - 1 && lags[j - 1] == lags[j] - 1) {
-                    products[i][j] = products[i - 1][j - 1]
-                            + values[maxLag - lags[i]] * values[maxLag - lags[j]]
-                            - values[count - lags[i]] * values[count - lags[j]];
-                    continue;
-                }
-                int distance = lags[i] - lags[j];
-                int scan = distance / DISTANCES_PER_SCAN;
-                if (!isSummed[scan]) {
-                    isSummed[scan] = true;
-                    WindowSums.sumDistances(values, count, scan * DISTANCES_PER_SCAN, totals);
-                }
-                products[i][j] = totals[distance]
-                        - WindowSums.sumProducts(values, distance, 0, maxLag - lags[i])
-                        - WindowSums.sumProducts(values, distance, count - lags[i], count - distance);
-            }
-        }
-        return products;
-    }
 }

@@ -9,7 +9,7 @@ import java.util.BitSet;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
- * rows. It alternates between fitting and drawing (stochastic EM), so it needs no run of complete rows. The result is a
+ * rows. It is fitted to the equations that lack no value. If those are too few, fitting and drawing alternate (stochastic EM). The result is a
  * function of the keys and values alone. An instance reuses its memory and is not thread-safe. See journal/gap-fill.md.
  */
 final class ConditionalDraw {
@@ -23,7 +23,12 @@ final class ConditionalDraw {
     /** The share of the straight line's bias that may remain. */
     private static final double BIAS_TOLERANCE = 1e-3;
 
-    private static final int MAX_SHAPE_SEASON_COUNT = 4;
+    private static final double MIN_COMPLETE_SHARE = 2.0 / 3;
+
+/** The scale, the center and the differencing only condition the arithmetic, so a sample decides them. A prime avoids periods. */
+private static final int SAMPLE_COUNT = 127;
+
+private static final int MAX_SHAPE_SEASON_COUNT = 4;
     private static final int MAX_ITERATION_COUNT = 80;
 
     /** The first lags span a shorter gap, and the longest is a day of five-minute readings. */
@@ -37,7 +42,8 @@ final class ConditionalDraw {
     private double[] values = {};
 
     private double[] differences = {};
-    private int rowCount;
+    private double[] buffer = {};
+private int rowCount;
     private int[] missingRows = {};
     private long[] seeds = {};
 
@@ -67,13 +73,13 @@ final class ConditionalDraw {
                     drawValues(rows.slice(boundary, rows.rowCount()), marginRowCount - boundary, lags));
         }
         loadRows(rows);
-        double scale = Math.scalb(1.0, -Math.getExponent(findMaxMagnitude(values, rowCount)));
-        multiplyValues(values, rowCount, scale);
-        double center = subtractMean(values, rowCount);
-        if (period > 1) {
-            addSeasonalShape();
-        }
-        iterate(marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
+        double[] sample = sampleDifferences(0);
+double maxMagnitude = findMaxMagnitude(sample);
+ double scale = maxMagnitude == 0 ? 1 : Math.scalb(1.0, -Math.getExponent(maxMagnitude));
+ transformValues(sample, sample.length, scale, 0);
+ double center = computeMean(sample);
+ transformValues(values, rowCount, scale, center);
+ drawRows(marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
         for (int i = 0; i < drawn.length; i++) {
             double value = (values[missingRows[i]] + center) / scale;
             drawn[i] = Double.isFinite(value) ? value : drawn[i];
@@ -89,6 +95,7 @@ final class ConditionalDraw {
         if (values.length < rowCount) {
             values = new double[rowCount];
             differences = new double[rowCount];
+buffer = new double[rowCount];
         }
         System.arraycopy(rows.lines(), rows.offset(), values, 0, rowCount);
         int first = 0;
@@ -161,26 +168,50 @@ final class ConditionalDraw {
         }
     }
 
-    private void iterate(int marginRowCount, int[] lags) {
-        // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
-        double contraction = Math.min(3.0 * missingRows.length / rowCount, 0.7);
+    private void drawRows(int marginRowCount, int[] lags) {
         int differenceCount = chooseDifferenceCount();
         int headRowCount = lags[lags.length - 1] + differenceCount;
+        // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates them.
+        boolean drawsHead = missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount;
+        int[] ranges = listCompleteRanges(headRowCount, differenceCount);
+        int completeCount = 0;
+        for (int i = 0; i < ranges.length; i += 2) {
+            completeCount += ranges[i + 1] - ranges[i];
+        }
+        boolean isDirect = completeCount >= MIN_COMPLETE_SHARE * (rowCount - headRowCount);
+        if (period > 1) {
+            addSeasonalShape();
+        }
+        // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
+        double contraction = isDirect ? 0 : Math.min(3.0 * missingRows.length / rowCount, 0.7);
         int iteration = 0;
         double deviation = 0;
         for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
-            // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates
-            // them.
-            if (missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount) {
+            if (drawsHead) {
                 reverseRows();
-                fitAndDraw(lags, differenceCount, iteration++);
+                fitAndDraw(lags, differenceCount, isDirect, iteration++);
                 reverseRows();
             }
-            double nextDeviation = fitAndDraw(lags, differenceCount, iteration++);
+            double nextDeviation = fitAndDraw(lags, differenceCount, isDirect, iteration++);
             // Under a strong season, the line's error is many times the deviation, which then keeps falling.
             bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
             deviation = nextDeviation;
         }
+    }
+
+    /** Returns the ranges, among the differences, of the equations whose {@code headRowCount} predecessors are readings too. */
+    private int[] listCompleteRanges(int headRowCount, int differenceCount) {
+        int[] ranges = new int[2 * missingRows.length + 2];
+        int length = 0;
+        for (int i = 0; i <= missingRows.length; i++) {
+            int start = (i == 0 ? 0 : missingRows[i - 1] + 1) + headRowCount;
+            int end = i == missingRows.length ? rowCount : missingRows[i];
+            if (start < end) {
+                ranges[length++] = start - differenceCount;
+                ranges[length++] = end - differenceCount;
+            }
+        }
+        return Arrays.copyOf(ranges, length);
     }
 
     private void reverseRows() {
@@ -191,46 +222,49 @@ final class ConditionalDraw {
     }
 
     /** Returns the deviation of the model's residuals. */
-    private double fitAndDraw(int[] lags, int differenceCount, int iteration) {
-        Autoregression model;
-        if (differenceCount == 0) {
-            model = Autoregression.fit(values, rowCount, lags);
-        } else {
-            double center = computeDifferences(differenceCount);
-            model = Autoregression.fit(differences, rowCount - differenceCount, lags)
-                    .integrate(differenceCount, center);
-        }
+    private double fitAndDraw(int[] lags, int differenceCount, boolean isDirect, int iteration) {
+        int maxLag = lags[lags.length - 1];
+        int[] ranges = isDirect ? listCompleteRanges(maxLag + differenceCount, differenceCount) : new int[] {maxLag, rowCount - differenceCount};
+        double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
+        LaggedSums sums = LaggedSums.compute(differenceCount == 0 ? values : differences, lags, ranges, buffer);
+        Autoregression model = Autoregression.fit(sums, lags).integrate(differenceCount, center);
         model.redrawValues(values, rowCount, missingRows, i -> RandomSequence.getFillNoise(seeds[i], iteration));
         return model.deviation();
     }
 
     private int chooseDifferenceCount() {
         int count = 0;
-        for (; count < MAX_DIFFERENCE_COUNT; count++) {
-            if (count > 0) {
-                computeDifferences(count);
-            }
-            if (!isSmooth(count == 0 ? values : differences, rowCount - count)) {
+        for (double energy = computeEnergy(0); count < MAX_DIFFERENCE_COUNT; count++) {
+            double nextEnergy = computeEnergy(count + 1);
+            if (energy <= MIN_VARIANCE_REDUCTION * nextEnergy) {
                 break;
             }
+            energy = nextEnergy;
         }
         return count;
     }
 
-    /** Returns whether differencing the first {@code count} of {@code centered} reduces their variance enough. */
-    private static boolean isSmooth(double[] centered, int count) {
-        double[] products = new double[WindowSums.DISTANCES_PER_SCAN];
-        WindowSums.sumDistances(centered, count, 0, products);
-        double first = centered[0];
-        double last = centered[count - 1];
-        double differenceEnergy = 2 * (products[0] - products[1])
-                - first * first
-                - last * last
-                - (last - first) * (last - first) / (count - 1);
-        return products[0] > MIN_VARIANCE_REDUCTION * differenceEnergy;
+    private double computeEnergy(int differenceCount) {
+        double[] sample = sampleDifferences(differenceCount);
+        transformValues(sample, sample.length, 1, computeMean(sample));
+        return WindowSums.sumProducts(sample, 0, 0, sample.length);
     }
 
-    /** Writes the centered {@link #differences}, and returns their mean. */
+    private double[] sampleDifferences(int differenceCount) {
+        int startCount = rowCount - MAX_DIFFERENCE_COUNT;
+        double[] sample = new double[Math.min(SAMPLE_COUNT, startCount)];
+        for (int i = 0; i < sample.length; i++) {
+            int row = (int) ((long) i * startCount / sample.length);
+            sample[i] = switch (differenceCount) {
+                case 0 -> values[row];
+                case 1 -> values[row + 1] - values[row];
+                default -> (values[row + 2] - values[row + 1]) - (values[row + 1] - values[row]);
+            };
+        }
+        return sample;
+    }
+
+    /** Writes the {@link #differences} minus their center, and returns that. */
     private double computeDifferences(int differenceCount) {
         // The JIT vectorizes a loop over two arrays only if it accesses both at the same index, hence the copy.
         System.arraycopy(values, 1, differences, 0, rowCount - 1);
@@ -240,7 +274,9 @@ final class ConditionalDraw {
                 differences[i] = differences[i + 1] - differences[i];
             }
         }
-        return subtractMean(differences, rowCount - differenceCount);
+        double center = computeMean(sampleDifferences(differenceCount));
+        transformValues(differences, rowCount - differenceCount, 1, center);
+        return center;
     }
 
     private static void subtractValues(double[] minuends, double[] subtrahends, int count) {
@@ -249,25 +285,21 @@ final class ConditionalDraw {
         }
     }
 
-    private static double findMaxMagnitude(double[] values, int count) {
-        long maxBits = 0;
-        for (int i = 0; i < count; i++) {
-            maxBits = Math.max(maxBits, Double.doubleToRawLongBits(values[i]) & Long.MAX_VALUE);
+    private static double findMaxMagnitude(double[] values) {
+        double maxMagnitude = 0;
+        for (double value : values) {
+            maxMagnitude = Math.max(maxMagnitude, Math.abs(value));
         }
-        return Double.longBitsToDouble(maxBits);
+        return maxMagnitude;
     }
 
-    private static void multiplyValues(double[] values, int count, double factor) {
+    private static void transformValues(double[] values, int count, double scale, double center) {
         for (int i = 0; i < count; i++) {
-            values[i] *= factor;
+            values[i] = values[i] * scale - center;
         }
     }
 
-    private static double subtractMean(double[] values, int count) {
-        double mean = WindowSums.sumRange(values, 0, count) / count;
-        for (int i = 0; i < count; i++) {
-            values[i] -= mean;
-        }
-        return mean;
+    private static double computeMean(double[] values) {
+        return WindowSums.sumRange(values, 0, values.length) / values.length;
     }
 }

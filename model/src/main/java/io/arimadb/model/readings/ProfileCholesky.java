@@ -38,10 +38,8 @@ final class ProfileCholesky {
             int offset = rowOffsets[row];
             for (int column = firstColumns[row]; column <= row; column++) {
                 int otherOffset = rowOffsets[column];
-                double remainder = entries[offset + column];
-                for (int k = Math.max(firstColumns[row], firstColumns[column]); k < column; k++) {
-                    remainder -= entries[offset + k] * entries[otherOffset + k];
-                }
+                int first = Math.max(firstColumns[row], firstColumns[column]);
+ double remainder = entries[offset + column] - WindowSums.sumProducts(entries, otherOffset - offset, offset + first, offset + column);
                 if (column < row) {
                     entries[offset + column] = remainder * entries[otherOffset + column];
                 } else {
