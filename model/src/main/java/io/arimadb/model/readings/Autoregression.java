@@ -1,6 +1,5 @@
 package io.arimadb.model.readings;
 
-
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 
@@ -13,11 +12,13 @@ import java.util.function.IntToDoubleFunction;
  */
 record Autoregression(int[] lags, double[] weights, double intercept, double deviation) {
     /** Requires the sums of nearly centered values, with more equations than lags. Overwrites their products. */
- static Autoregression fit(LaggedSums sums, int[] lags) {
-  int equationCount = sums.equationCount();
-  double[] means = new double[lags.length];
-  for (int i = 0; i < lags.length; i++) { means[i] = sums.sums()[i] / equationCount; }
-  double[][] covariances = sums.products();
+    static Autoregression fit(LaggedSums sums, int[] lags) {
+        int equationCount = sums.equationCount();
+        double[] means = new double[lags.length];
+        for (int i = 0; i < lags.length; i++) {
+            means[i] = sums.sums()[i] / equationCount;
+        }
+        double[][] covariances = sums.products();
         ProfileCholesky normalEquations = new ProfileCholesky(new int[lags.length - 1]);
         double[] rightSide = new double[lags.length - 1];
         for (int i = 0; i < lags.length; i++) {
@@ -168,5 +169,4 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
                 intercept + center * WindowSums.sumRange(weights, 0, weights.length),
                 deviation);
     }
-
 }

@@ -25,10 +25,15 @@ final class ConditionalDraw {
 
     private static final double MIN_COMPLETE_SHARE = 2.0 / 3;
 
-/** The scale, the center and the differencing only condition the arithmetic, so a sample decides them. A prime avoids periods. */
-private static final int SAMPLE_COUNT = 127;
+    /** The alternation keeps a line that leads to a spike, so it starts from a draw under a short model of complete equations. */
+    private static final int START_LAG_COUNT = 4;
 
-private static final int MAX_SHAPE_SEASON_COUNT = 4;
+    private static final double MIN_START_SHARE = 0.25;
+
+    /** The scale, the center and the differencing only condition the arithmetic, so a sample decides them. A prime avoids periods. */
+    private static final int SAMPLE_COUNT = 127;
+
+    private static final int MAX_SHAPE_SEASON_COUNT = 4;
     private static final int MAX_ITERATION_COUNT = 80;
 
     /** The first lags span a shorter gap, and the longest is a day of five-minute readings. */
@@ -43,7 +48,7 @@ private static final int MAX_SHAPE_SEASON_COUNT = 4;
 
     private double[] differences = {};
     private double[] buffer = {};
-private int rowCount;
+    private int rowCount;
     private int[] missingRows = {};
     private long[] seeds = {};
 
@@ -74,12 +79,12 @@ private int rowCount;
         }
         loadRows(rows);
         double[] sample = sampleDifferences(0);
-double maxMagnitude = findMaxMagnitude(sample);
- double scale = maxMagnitude == 0 ? 1 : Math.scalb(1.0, -Math.getExponent(maxMagnitude));
- transformValues(sample, sample.length, scale, 0);
- double center = computeMean(sample);
- transformValues(values, rowCount, scale, center);
- drawRows(marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
+        double maxMagnitude = findMaxMagnitude(sample);
+        double scale = maxMagnitude == 0 ? 1 : Math.scalb(1.0, -Math.getExponent(maxMagnitude));
+        transformValues(sample, sample.length, scale, 0);
+        double center = computeMean(sample);
+        transformValues(values, rowCount, scale, center);
+        drawRows(marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
         for (int i = 0; i < drawn.length; i++) {
             double value = (values[missingRows[i]] + center) / scale;
             drawn[i] = Double.isFinite(value) ? value : drawn[i];
@@ -95,7 +100,7 @@ double maxMagnitude = findMaxMagnitude(sample);
         if (values.length < rowCount) {
             values = new double[rowCount];
             differences = new double[rowCount];
-buffer = new double[rowCount];
+            buffer = new double[rowCount];
         }
         System.arraycopy(rows.lines(), rows.offset(), values, 0, rowCount);
         int first = 0;
@@ -173,18 +178,18 @@ buffer = new double[rowCount];
         int headRowCount = lags[lags.length - 1] + differenceCount;
         // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates them.
         boolean drawsHead = missingRows[0] < headRowCount && marginRowCount < 3 * headRowCount;
-        int[] ranges = listCompleteRanges(headRowCount, differenceCount);
-        int completeCount = 0;
-        for (int i = 0; i < ranges.length; i += 2) {
-            completeCount += ranges[i + 1] - ranges[i];
-        }
-        boolean isDirect = completeCount >= MIN_COMPLETE_SHARE * (rowCount - headRowCount);
+        boolean isDirect = getCompleteShare(headRowCount) >= MIN_COMPLETE_SHARE;
+        int iteration = 0;
+
         if (period > 1) {
             addSeasonalShape();
+        } else if (!isDirect
+                && lags.length > 2 * START_LAG_COUNT
+                && getCompleteShare(START_LAG_COUNT + differenceCount) >= MIN_START_SHARE) {
+            fitAndDraw(Arrays.copyOf(lags, START_LAG_COUNT + 1), differenceCount, true, iteration++);
         }
         // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
         double contraction = isDirect ? 0 : Math.min(3.0 * missingRows.length / rowCount, 0.7);
-        int iteration = 0;
         double deviation = 0;
         for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
             if (drawsHead) {
@@ -197,6 +202,15 @@ buffer = new double[rowCount];
             bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
             deviation = nextDeviation;
         }
+    }
+
+    private double getCompleteShare(int headRowCount) {
+        int[] ranges = listCompleteRanges(headRowCount, 0);
+        int completeCount = 0;
+        for (int i = 0; i < ranges.length; i += 2) {
+            completeCount += ranges[i + 1] - ranges[i];
+        }
+        return (double) completeCount / (rowCount - headRowCount);
     }
 
     /** Returns the ranges, among the differences, of the equations whose {@code headRowCount} predecessors are readings too. */
@@ -224,7 +238,9 @@ buffer = new double[rowCount];
     /** Returns the deviation of the model's residuals. */
     private double fitAndDraw(int[] lags, int differenceCount, boolean isDirect, int iteration) {
         int maxLag = lags[lags.length - 1];
-        int[] ranges = isDirect ? listCompleteRanges(maxLag + differenceCount, differenceCount) : new int[] {maxLag, rowCount - differenceCount};
+        int[] ranges = isDirect
+                ? listCompleteRanges(maxLag + differenceCount, differenceCount)
+                : new int[] {maxLag, rowCount - differenceCount};
         double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
         LaggedSums sums = LaggedSums.compute(differenceCount == 0 ? values : differences, lags, ranges, buffer);
         Autoregression model = Autoregression.fit(sums, lags).integrate(differenceCount, center);

@@ -1,8 +1,8 @@
 package io.arimadb.model.readings;
 
-import java.util.Arrays;
-
 import static io.arimadb.model.readings.WindowSums.DISTANCES_PER_SCAN;
+
+import java.util.Arrays;
 
 /**
  * The normal equations of an autoregression: sums over its equations, each of which has a row and that row's lagged values.

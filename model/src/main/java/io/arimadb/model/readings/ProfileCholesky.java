@@ -39,7 +39,8 @@ final class ProfileCholesky {
             for (int column = firstColumns[row]; column <= row; column++) {
                 int otherOffset = rowOffsets[column];
                 int first = Math.max(firstColumns[row], firstColumns[column]);
- double remainder = entries[offset + column] - WindowSums.sumProducts(entries, otherOffset - offset, offset + first, offset + column);
+                double remainder = entries[offset + column]
+                        - WindowSums.sumProducts(entries, otherOffset - offset, offset + first, offset + column);
                 if (column < row) {
                     entries[offset + column] = remainder * entries[otherOffset + column];
                 } else {

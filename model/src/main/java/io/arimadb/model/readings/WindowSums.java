@@ -11,32 +11,41 @@ final class WindowSums {
 
     private WindowSums() {}
 
-/**
- * For {@link #DISTANCES_PER_SCAN} distances from {@code firstDistance}, writes to that index of {@code totals} the sum of {@code
- * targets[row] * values[row - distance]} over the rows from {@code start} up to {@code end} that have such a value.
- */
-static void sumDistances(double[] targets, double[] values, int start, int end, int firstDistance, double[] totals) {
-  int vectorStart = Math.clamp(firstDistance + DISTANCES_PER_SCAN - 1, start, end);
-  int vectorEnd = end - (end - vectorStart) % LANE_COUNT;
-  double[] laneSums = new double[DISTANCES_PER_SCAN * LANE_COUNT];
-  for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-     sumLanes(targets, values, vectorStart + lane, vectorEnd, firstDistance, laneSums, lane);
-  }
-  for (int i = 0; i < DISTANCES_PER_SCAN; i++) {
-     int distance = firstDistance + i;
-     double sum = sumRange(laneSums, i * LANE_COUNT, (i + 1) * LANE_COUNT);
-     for (int row = Math.max(start, distance); row < vectorStart; row++) { sum += targets[row] * values[row - distance]; }
-     for (int row = vectorEnd; row < end; row++) { sum += targets[row] * values[row - distance]; }
-     totals[distance] = sum;
-  }
-}
-
+    /**
+     * For {@link #DISTANCES_PER_SCAN} distances from {@code firstDistance}, writes to that index of {@code totals} the sum of {@code
+     * targets[row] * values[row - distance]} over the rows from {@code start} up to {@code end} that have such a value.
+     */
+    static void sumDistances(
+            double[] targets, double[] values, int start, int end, int firstDistance, double[] totals) {
+        int vectorStart = Math.clamp(firstDistance + DISTANCES_PER_SCAN - 1, start, end);
+        int vectorEnd = end - (end - vectorStart) % LANE_COUNT;
+        double[] laneSums = new double[DISTANCES_PER_SCAN * LANE_COUNT];
+        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            sumLanes(targets, values, vectorStart + lane, vectorEnd, firstDistance, laneSums, lane);
+        }
+        for (int i = 0; i < DISTANCES_PER_SCAN; i++) {
+            int distance = firstDistance + i;
+            double sum = sumRange(laneSums, i * LANE_COUNT, (i + 1) * LANE_COUNT);
+            for (int row = Math.max(start, distance); row < vectorStart; row++) {
+                sum += targets[row] * values[row - distance];
+            }
+            for (int row = vectorEnd; row < end; row++) {
+                sum += targets[row] * values[row - distance];
+            }
+            totals[distance] = sum;
+        }
+    }
 
     /** Returns the sum of {@code values[i] * values[i + distance]} for {@code i} from {@code start} up to {@code end}. */
     static double sumProducts(double[] values, int distance, int start, int end) {
-        double evenSum = 0; double oddSum = 0; int i = start;
- for (; i < end - 1; i += 2) { evenSum += values[i] * values[i + distance]; oddSum += values[i + 1] * values[i + 1 + distance]; }
- return evenSum + oddSum + (i < end ? values[i] * values[i + distance] : 0);
+        double evenSum = 0;
+        double oddSum = 0;
+        int i = start;
+        for (; i < end - 1; i += 2) {
+            evenSum += values[i] * values[i + distance];
+            oddSum += values[i + 1] * values[i + 1 + distance];
+        }
+        return evenSum + oddSum + (i < end ? values[i] * values[i + distance] : 0);
     }
 
     /** Four independent sums hide the latency of an addition. */
@@ -58,7 +67,8 @@ static void sumDistances(double[] targets, double[] values, int start, int end, 
         return (sum0 + sum1) + (sum2 + sum3);
     }
 
-    private static void sumLanes(double[] targets, double[] values, int start, int end, int distance, double[] laneSums, int lane) {
+    private static void sumLanes(
+            double[] targets, double[] values, int start, int end, int distance, double[] laneSums, int lane) {
         DoubleVector sum0 = DoubleVector.zero(SPECIES);
         DoubleVector sum1 = sum0;
         DoubleVector sum2 = sum0;

@@ -170,6 +170,24 @@ class GapSamplerTest {
         assertThat(Arrays.stream(filled, 2000 + gapLength, 4096)).allMatch(value -> Math.abs(value - 1000) < 60);
     }
 
+    /** A line to a spike has a lag-one correlation, which a model fitted to the lines would reproduce. */
+    @ParameterizedTest
+    @CsvSource({"ONE_PERCENT", "TEN_PERCENT", "RUNS_OF_48"})
+    void spikesGetNoAutocorrelation(Pattern pattern) {
+        double errorSum = 0;
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            double[] values = new SplittableRandom(seed)
+                    .doubles(200_000)
+                    .map(uniform -> uniform < 2e-3 ? 1000 : uniform)
+                    .toArray();
+            FittedModel model =
+                    fitOrder(Order.parse("(1,0,0)"), true, values, pattern.createMask(values.length, seed), 0);
+            errorSum += model.coefficients()[0] / model.standardErrors()[0];
+        }
+
+        assertThat(errorSum / SEED_COUNT).as("mean error in standard errors").isCloseTo(0, within(2.0));
+    }
+
     /** Gaps hide some spikes, whose variance the draws must take from the others. */
     @ParameterizedTest
     @CsvSource({"2000, 1, false", "2040, 16, false", "2000, 48, false", "2000, 2096, true"})
