@@ -1,11 +1,14 @@
 package io.arimadb.storage;
 
+import java.util.BitSet;
+
 import com.google.common.math.LongMath;
 import java.util.Arrays;
 
 /**
  * Sorts pairs whose keys mostly lie on an evenly spaced grid, and by default drops those with a NULL value. One pass
- * partitions the values into buckets of consecutive grid slots, and another moves each to its slot within the L2 cache.
+ * partitions the values into buckets of consecutive grid slots, and another moves each to its slot within the L2 cache. If the first pairs
+ * are mostly in consecutive slots, as those of a sorted block are, all values go straight to their slots instead.
  * Duplicate keys, off-grid keys and non-finite values go to an overflow buffer, which
  * {@link KeyValueSorter} sorts. An instance reuses its memory and is not thread-safe.
  */
@@ -14,7 +17,8 @@ public final class GridSorter {
     /** The grid's step is the greatest common divisor of the distances between at least this many keys. */
     private static final int SAMPLE_COUNT = 64;
 
-    private static final int BUCKET_BITS = 15;
+    private static final double MIN_CONSECUTIVE_SHARE = 0.75;
+private static final int BUCKET_BITS = 15;
     private static final int BUCKET_SIZE = 1 << BUCKET_BITS;
 
     private final KeyValueSorter overflowSorter = new KeyValueSorter();
@@ -27,6 +31,11 @@ public final class GridSorter {
     private short[] slotOffsets = {};
 
     private int[] bucketCounts = {};
+
+    private boolean usesBuckets;
+    /** Unless {@link #usesBuckets}, the slots that have a value. */
+    private final BitSet filledSlots = new BitSet();
+
 
     private KeyRange range = KeyRange.ALL;
     private int maxPairCount;
@@ -48,7 +57,9 @@ public final class GridSorter {
         slotCount = 0;
         filledCount = 0;
         retainsNulls = false;
-    }
+usesBuckets = true;
+filledSlots.clear();
+}
 
     /** Makes the current sort keep the pairs with a NULL value. */
     public void retainNulls() {
@@ -68,8 +79,12 @@ public final class GridSorter {
         if (samples.size() < SAMPLE_COUNT) {
             partitionPairs(samples);
         }
-        for (int firstSlot = 0; firstSlot < slotCount; firstSlot += BUCKET_SIZE) {
-            fillBucket(firstSlot, bucketCounts[firstSlot >>> BUCKET_BITS]);
+        if (usesBuckets) {
+            for (int firstSlot = 0; firstSlot < slotCount; firstSlot += BUCKET_SIZE) {
+                fillBucket(firstSlot, bucketCounts[firstSlot >>> BUCKET_BITS]);
+            }
+        } else {
+            markEmptySlots();
         }
         return slotCount > 1 && filledCount == slotCount && overflow.size() == 0;
     }
@@ -130,6 +145,11 @@ public final class GridSorter {
         long lastSlot = (range.lastKey() - firstSlotKey) / step.value();
         if (lastSlot < (long) MAX_SLOTS_PER_PAIR * maxPairCount) {
             slotCount = (int) lastSlot + 1;
+            int consecutiveCount = 0;
+            for (int index = 1; index < samples.size(); index++) {
+                consecutiveCount += keys[index] - keys[index - 1] == keyStep ? 1 : 0;
+            }
+            usesBuckets = consecutiveCount < MIN_CONSECUTIVE_SHARE * samples.size();
             bucketCounts = new int[Math.ceilDiv(slotCount, BUCKET_SIZE)];
             if (slots.length < slotCount) {
                 slots = new double[bucketCounts.length * BUCKET_SIZE];
@@ -139,10 +159,76 @@ public final class GridSorter {
     }
 
     private void partitionPairs(KeyValueBuffer pairs) {
-        for (int index = appendToBuckets(pairs, 0); index < pairs.size(); index = appendToBuckets(pairs, index + 1)) {
+        if (!usesBuckets && tryCopyRun(pairs)) {
+            return;
+        }
+        for (int index = placePairs(pairs, 0); index < pairs.size(); index = placePairs(pairs, index + 1)) {
             if (retainsNulls || !KeyValueBuffer.isNull(pairs.getValues()[index])) {
                 overflow.append(pairs.getKeys()[index], pairs.getValues()[index]);
             }
+        }
+    }
+
+    private int placePairs(KeyValueBuffer pairs, int startIndex) {
+        return usesBuckets ? appendToBuckets(pairs, startIndex) : storeInSlots(pairs, startIndex);
+    }
+
+    /** Copies all of {@code pairs} and returns true, if their values are finite and their slots consecutive and empty. */
+    private boolean tryCopyRun(KeyValueBuffer pairs) {
+        int count = pairs.size();
+        long slot = count == 0 ? -1 : step.divide(pairs.getKeys()[0] - firstSlotKey);
+        if (slot < 0
+                || slot > slotCount - count
+                || filledSlots.previousSetBit((int) slot + count - 1) >= slot
+                || !isProgression(pairs.getKeys(), count, step.value())
+                || !areFinite(pairs.getValues(), count)) {
+            return false;
+        }
+        System.arraycopy(pairs.getValues(), 0, slots, (int) slot, count);
+        filledSlots.set((int) slot, (int) slot + count);
+        filledCount += count;
+        return true;
+    }
+
+    // These two loops have no branch, so that the JIT compiler vectorizes them.
+    private static boolean isProgression(long[] keys, int count, long keyStep) {
+        long mismatches = 0;
+        for (int index = 1; index < count; index++) {
+            mismatches |= (keys[index] - keys[index - 1]) ^ keyStep;
+        }
+        return mismatches == 0;
+    }
+
+    private static boolean areFinite(double[] values, int count) {
+        long mismatches = 0;
+        for (int index = 0; index < count; index++) {
+            // Only a full exponent carries into the sign bit.
+            mismatches |= (Double.doubleToRawLongBits(values[index]) & Long.MAX_VALUE) + (1L << (Double.PRECISION - 1));
+        }
+        return mismatches >= 0;
+    }
+
+    /** Stores pairs from {@code startIndex}, and returns the index of the first that no empty slot accepts. */
+    private int storeInSlots(KeyValueBuffer pairs, int startIndex) {
+        for (int index = startIndex; index < pairs.size(); index++) {
+            long slot = step.divide(pairs.getKeys()[index] - firstSlotKey);
+            double value = pairs.getValues()[index];
+            if (slot < 0 || slot >= slotCount || filledSlots.get((int) slot) || !Double.isFinite(value)) {
+                return index;
+            }
+            slots[(int) slot] = value;
+            filledSlots.set((int) slot);
+            filledCount++;
+        }
+        return pairs.size();
+    }
+
+    private void markEmptySlots() {
+        for (int start = filledSlots.nextClearBit(0); start < slotCount; ) {
+            int nextSlot = filledSlots.nextSetBit(start);
+            int end = nextSlot < 0 ? slotCount : nextSlot;
+            Arrays.fill(slots, start, end, Double.NaN);
+            start = end == slotCount ? end : filledSlots.nextClearBit(end);
         }
     }
 

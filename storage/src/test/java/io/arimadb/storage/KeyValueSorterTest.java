@@ -1,5 +1,8 @@
 package io.arimadb.storage;
 
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -66,13 +69,8 @@ class KeyValueSorterTest {
             }
 
             sorter.fillSlots();
-            KeyValueBuffer pairs = sorter.mergePairs();
-
-            Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
-            IntStream.range(0, pairs.size())
-                    .forEach(index -> actual.add(Map.entry(pairs.getKeys()[index], pairs.getValues()[index])));
-            assertThat(actual).isEqualTo(expected);
-            assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size())).isSorted();
+            
+assertSortedPairs(sorter.mergePairs(), expected);
         }
     }
 
@@ -130,5 +128,40 @@ class KeyValueSorterTest {
                     .isEqualTo(Arrays.stream(keys).sorted().toArray());
             assertThat(Arrays.copyOf(pairs.getValues(), pairs.size())).isEqualTo(expectedValues);
         }
+    }
+
+    /** Runs of consecutive keys bypass the buckets. Later runs overlap them, leave the grid or have special values. */
+    @Property(seed = "1", tries = 200)
+    void sortsRunsOfConsecutiveKeys(@ForAll long seed) {
+        Random random = new Random(seed);
+        double[] specialValues = {KeyValueBuffer.NULL_VALUE, Double.NaN, Double.NEGATIVE_INFINITY, -Double.MAX_VALUE};
+        GridSorter sorter = new GridSorter();
+        for (int round = 0; round < 2; round++) {
+            sorter.reset(new KeyRange(-1000, 9000), 2000);
+            Multiset<Map.Entry<Long, Double>> expected = HashMultiset.create();
+            for (int run = 0; run < 10; run++) {
+                KeyValueBuffer pairs = new KeyValueBuffer();
+                int count = run == 0 ? 100 : random.nextInt(150);
+                long key = -993 + 10L * random.nextInt(800) + (random.nextInt(10) == 0 ? 1 : 0);
+                for (int index = 0; index < count; index++) {
+                    double value = random.nextInt(300) == 0 ? specialValues[random.nextInt(4)] : random.nextDouble();
+                    pairs.append(key, value);
+                    expected.add(Map.entry(key, value), KeyValueBuffer.isNull(value) ? 0 : 1);
+                    key += random.nextInt(200) == 0 ? 20 * random.nextInt(2) : 10;
+                }
+                sorter.addPairs(pairs);
+            }
+
+            sorter.fillSlots();
+
+            assertSortedPairs(sorter.mergePairs(), expected);
+        }
+    }
+
+    private static void assertSortedPairs(KeyValueBuffer pairs, Multiset<Map.Entry<Long, Double>> expected) {
+        Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
+        IntStream.range(0, pairs.size()).forEach(index -> actual.add(Map.entry(pairs.getKeys()[index], pairs.getValues()[index])));
+        assertThat(actual).isEqualTo(expected);
+        assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size())).isSorted();
     }
 }

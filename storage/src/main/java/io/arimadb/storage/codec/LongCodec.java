@@ -143,20 +143,38 @@ public final class LongCodec {
         }
         long minimum = input.readSignedVarint();
         long divisor = width == 0 ? 1 : input.readVarint();
-        BitPacking.unpack(input, width, values, start, offset + count - start);
-        for (int index = start; index < offset + count; index++) {
-            values[index] = minimum + divisor * values[index];
+        int end = offset + count;
+        if (width == 0) {
+            fillProgression(values, start, end, usesDeltas ? values[offset] : minimum, usesDeltas ? minimum : 0);
+            return;
         }
+        BitPacking.unpack(input, width, values, start, end - start);
         if (usesDeltas) {
-            computePrefixSums(values, offset, count);
+            addUpDeltas(values, start, end, minimum, divisor);
+        } else {
+            scaleValues(values, start, end, minimum, divisor);
         }
     }
 
-    private static void computePrefixSums(long[] values, int offset, int count) {
-        long sum = 0;
-        for (int index = offset; index < offset + count; index++) {
-            sum += values[index];
+    private static void fillProgression(long[] values, int start, int end, long previousValue, long step) {
+        long value = previousValue;
+        for (int index = start; index < end; index++) {
+            value += step;
+            values[index] = value;
+        }
+    }
+
+    private static void addUpDeltas(long[] values, int start, int end, long minimum, long divisor) {
+        long sum = values[start - 1];
+        for (int index = start; index < end; index++) {
+            sum += minimum + divisor * values[index];
             values[index] = sum;
+        }
+    }
+
+    private static void scaleValues(long[] values, int start, int end, long minimum, long divisor) {
+        for (int index = start; index < end; index++) {
+            values[index] = minimum + divisor * values[index];
         }
     }
 }

@@ -38,13 +38,13 @@ final class MemoryPool implements AutoCloseable {
         this.slabBytes = Math.min(MAX_SLAB_BYTES, budgetBytes);
     }
 
-    /** Returns zeroed memory that is aligned to a cache line. The budget is the caller's to enforce. */
+    /** Returns memory with arbitrary contents that is aligned to a cache line. The budget is the caller's to enforce. */
     Allocation allocate(long byteCount) {
 
         for (Slab slab : slabs) {
             Allocation allocation = slab.allocate(byteCount);
             if (allocation != null) {
-                allocation.memory.fill((byte) 0);
+                
                 return allocation;
             }
         }
