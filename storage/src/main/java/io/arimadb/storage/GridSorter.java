@@ -1,9 +1,8 @@
 package io.arimadb.storage;
 
-import java.util.BitSet;
-
 import com.google.common.math.LongMath;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Sorts pairs whose keys mostly lie on an evenly spaced grid, and by default drops those with a NULL value. One pass
@@ -18,7 +17,7 @@ public final class GridSorter {
     private static final int SAMPLE_COUNT = 64;
 
     private static final double MIN_CONSECUTIVE_SHARE = 0.75;
-private static final int BUCKET_BITS = 15;
+    private static final int BUCKET_BITS = 15;
     private static final int BUCKET_SIZE = 1 << BUCKET_BITS;
 
     private final KeyValueSorter overflowSorter = new KeyValueSorter();
@@ -35,7 +34,6 @@ private static final int BUCKET_BITS = 15;
     private boolean usesBuckets;
     /** Unless {@link #usesBuckets}, the slots that have a value. */
     private final BitSet filledSlots = new BitSet();
-
 
     private KeyRange range = KeyRange.ALL;
     private int maxPairCount;
@@ -57,9 +55,9 @@ private static final int BUCKET_BITS = 15;
         slotCount = 0;
         filledCount = 0;
         retainsNulls = false;
-usesBuckets = true;
-filledSlots.clear();
-}
+        usesBuckets = true;
+        filledSlots.clear();
+    }
 
     /** Makes the current sort keep the pairs with a NULL value. */
     public void retainNulls() {

@@ -1,8 +1,5 @@
 package io.arimadb.storage;
 
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -14,6 +11,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -69,8 +68,8 @@ class KeyValueSorterTest {
             }
 
             sorter.fillSlots();
-            
-assertSortedPairs(sorter.mergePairs(), expected);
+
+            assertSortedPairs(sorter.mergePairs(), expected);
         }
     }
 
@@ -160,7 +159,8 @@ assertSortedPairs(sorter.mergePairs(), expected);
 
     private static void assertSortedPairs(KeyValueBuffer pairs, Multiset<Map.Entry<Long, Double>> expected) {
         Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
-        IntStream.range(0, pairs.size()).forEach(index -> actual.add(Map.entry(pairs.getKeys()[index], pairs.getValues()[index])));
+        IntStream.range(0, pairs.size())
+                .forEach(index -> actual.add(Map.entry(pairs.getKeys()[index], pairs.getValues()[index])));
         assertThat(actual).isEqualTo(expected);
         assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size())).isSorted();
     }

@@ -51,15 +51,19 @@ final class BlockTransform {
         return new double[elementCount * STRIDE];
     }
 
+    double[] createScratch() {
+        return fft.createScratch();
+    }
+
     /** Transforms the values of {@code source} that are {@code stride} apart from {@code firstIndex}. */
-    void transformBlock(double[] source, int firstIndex, int stride, double[] spectrum) {
+    void transformBlock(double[] source, int firstIndex, int stride, double[] spectrum, double[] scratch) {
         for (int first = 0; first < elementCount; first += fineCount) {
             for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
                 foldElements(source, firstIndex + first * stride, stride, spectrum, first * STRIDE, lane);
             }
             twistElements(spectrum, first);
         }
-        fft.transform(spectrum);
+        fft.transform(spectrum, scratch);
     }
 
     /** Adds {@code conj(current) (current - i previous)}, the spectrum of a block's products with itself and its predecessor. */

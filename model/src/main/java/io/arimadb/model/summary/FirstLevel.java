@@ -28,6 +28,7 @@ final class FirstLevel {
     private final CenteredChunk chunk;
     private final double[] tile = new double[LAG_COUNT * LANE_COUNT];
     private final double[][] previous = new double[LANE_COUNT][];
+    private final double[] scratch = TRANSFORM.createScratch();
     private double[] current = TRANSFORM.createSpectrum();
     private final LaneEnergies energies;
 
@@ -69,7 +70,7 @@ final class FirstLevel {
         chunk.readLanes(-LAG_COUNT, LAG_COUNT, tile);
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             previous[lane] = TRANSFORM.createSpectrum();
-            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, previous[lane]);
+            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, previous[lane], scratch);
         }
         // The predecessor of a lane's first block counts for the products, but not for the lane's energies.
         Spectra first = new Spectra();
@@ -104,7 +105,7 @@ final class FirstLevel {
         energies.addBlock(tile);
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             double[] spectrum = current;
-            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, spectrum);
+            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, spectrum, scratch);
             BlockTransform.addCorrelation(spectrum, previous[lane], sums.correlation);
             BlockTransform.addPower(spectrum, sums.power);
             current = previous[lane];

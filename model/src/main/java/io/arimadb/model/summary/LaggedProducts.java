@@ -30,9 +30,10 @@ final class LaggedProducts {
         double[][] spectra = {transform.createSpectrum(), transform.createSpectrum()};
         double[] correlation = transform.createSpectrum();
         double[] sums = new double[lagCount + 1];
-        transform.transformBlock(rows, 0, 1, spectra[0]);
+        double[] scratch = transform.createScratch();
+        transform.transformBlock(rows, 0, 1, spectra[0], scratch);
         for (int block = 1; block <= blockCount; block++) {
-            transform.transformBlock(rows, block * blockLength, 1, spectra[block % 2]);
+            transform.transformBlock(rows, block * blockLength, 1, spectra[block % 2], scratch);
             BlockTransform.addCorrelation(spectra[block % 2], spectra[1 - block % 2], correlation);
             sums[lagCount] += LagSequences.sumInLanes(rows, block * blockLength, (block + 1) * blockLength);
         }

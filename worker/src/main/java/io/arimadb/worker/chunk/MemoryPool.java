@@ -44,7 +44,7 @@ final class MemoryPool implements AutoCloseable {
         for (Slab slab : slabs) {
             Allocation allocation = slab.allocate(byteCount);
             if (allocation != null) {
-                
+
                 return allocation;
             }
         }

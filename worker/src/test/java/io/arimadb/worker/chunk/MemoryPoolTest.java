@@ -25,7 +25,7 @@ class MemoryPoolTest {
                 }
                 var allocation = pool.allocate(random.nextInt(1, 2500));
                 assertThat(allocation.memory().address() % 64).isZero();
-                
+
                 allocation.memory().fill(marker);
                 allocationsByMarker.put(marker, allocation);
             }
