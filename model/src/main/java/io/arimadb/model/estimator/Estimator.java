@@ -74,6 +74,7 @@ public final class Estimator {
     public FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         listener.onPhase(FitPhase.SUMMARIZING);
         SummaryLevels levels = summarizeSeries(series, order);
+        startingRule.callWhileExploring(series, order, () -> findPlan(series, order));
         Supplier<Minimization> minimization =
                 Suppliers.memoize(() -> minimizeOnChunks(series, order, levels, listener));
         // Larger orders wait for this run. If one of them has run it already, it is repeated, so that the listener sees

@@ -44,6 +44,23 @@ final class NestedOrders {
                 : List.of(replaceDegrees(order, 0, factor.p() - 1, factor.q()));
     }
 
+    /**
+     * Returns the orders with MA terms whose best runs that of {@code order} needs, and {@code order} itself, the smallest first; or
+     * nothing for an order that is convex or slow to evaluate.
+     */
+    static List<Order> listAllCheap(Order order) {
+        List<Order> orders = new ArrayList<>();
+        if (!listWithSmallerP(order).isEmpty()) {
+            Factor factor = order.factors().getFirst();
+            for (int q = 1; q <= factor.q(); q++) {
+                for (int p = 0; p <= factor.p(); p++) {
+                    orders.add(replaceDegrees(order, 0, p, q));
+                }
+            }
+        }
+        return orders;
+    }
+
     /** Returns the same model as a point of {@code order}: a partial autocorrelation of 0 adds nothing to a polynomial. */
     static double[] embedPoint(double[] point, Order nested, Order order) {
         int meanCount = point.length - nested.getCoefficientCount();

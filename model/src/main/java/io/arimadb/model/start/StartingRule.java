@@ -1,5 +1,11 @@
 package io.arimadb.model.start;
 
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.LinkedBlockingQueue;
+
 import com.google.common.collect.Iterables;
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitOptions;
@@ -32,12 +38,46 @@ public final class StartingRule {
     /** Ten times the error of an {@link ExtrapolatedFold} with edge terms on the shortest series that use it. */
     private static final double EXTRAPOLATION_MARGIN = 2e-3;
 
+    private static final int EXPLORER_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+    private static final int EXPLORER_IDLE_MILLIS = 20;
+
     private final FitOptions options;
     private final Map<Order, Memo<Run>> runs = new ConcurrentHashMap<>();
     private final Map<Order, Memo<End>> approximateMinima = new ConcurrentHashMap<>();
 
+    /** Platform threads, since an exploration computes for milliseconds. They end when they are idle. */
+    private final ThreadPoolExecutor explorers = new ThreadPoolExecutor(
+            EXPLORER_COUNT,
+            EXPLORER_COUNT,
+            EXPLORER_IDLE_MILLIS,
+            TimeUnit.MILLISECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("fit-explorer").factory());
+
     public StartingRule(FitOptions options) {
         this.options = options;
+        explorers.allowCoreThreadTimeOut(true);
+    }
+
+        /**
+     * Calls {@code action}, which chooses the starts of {@code order}, while other threads explore the orders that it contains.
+     * One thread would explore them in turn, and a search waits for its largest order.
+     */
+    public <T> T callWhileExploring(ChunkedSeries series, Order order, Supplier<T> action) {
+        List<Future<?>> explorations = new ArrayList<>();
+        if (options.initialValues() != InitialValues.ZERO) {
+            for (Order nested : NestedOrders.listAllCheap(order)) {
+                if (runs.putIfAbsent(nested, new Memo<>()) == null) {
+                    explorations.add(explorers.submit(() -> findBestRun(series, nested)));
+                }
+            }
+        }
+        try {
+            // If an exploration fails, the action repeats it and throws its exception.
+            return action.get();
+        } finally {
+            explorations.forEach(exploration -> exploration.cancel(true));
+        }
     }
 
     /** Returns the orders with a smaller q whose minima {@link #chooseStarts} needs. */
