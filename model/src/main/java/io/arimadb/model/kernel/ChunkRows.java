@@ -65,8 +65,18 @@ final class ChunkRows {
 
     /** Returns the interleaved lanes, which all tasks with equal {@code format} share. */
     DifferencedRows getLanes(Format format) {
-        return lanesByFormat.computeIfAbsent(
-                format, _ -> new DifferencedRows(this::readLanes, LANE_COUNT, getLaneLength(), format));
+        DifferencedRows lanes = lanesByFormat.get(format);
+        if (lanes == null) {
+            Format parentFormat = format.findParent();
+            lanes = new DifferencedRows(
+                    this::readLanes,
+                    LANE_COUNT,
+                    getLaneLength(),
+                    format,
+                    parentFormat == null ? null : getLanes(parentFormat));
+            lanesByFormat.put(format, lanes);
+        }
+        return lanes;
     }
 
     /** As {@link #getLanes} for the rows in their order. */

@@ -7,6 +7,7 @@ import static io.arimadb.model.kernel.VectorKernel.SPECIES;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.DoubleVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one block of a source, differenced. Sweeps that advance together share it, so that the rows are read from memory
@@ -28,8 +29,20 @@ final class DifferencedRows {
      * @param lags the lag of each difference
      */
     record Format(List<Integer> lags, Precision precision) {
+        /** Returns the format with one difference less, if all differences are plain and in doubles. */
+        @Nullable
+        Format findParent() {
+            return precision == Precision.DOUBLE && !lags.isEmpty() && getTotalLag() == lags.size()
+                    ? new Format(lags.subList(1, lags.size()), precision)
+                    : null;
+        }
+
         int getTotalLag() {
-            return lags.stream().mapToInt(Integer::intValue).sum();
+            int totalLag = 0;
+            for (int lag : lags) {
+                totalLag += lag;
+            }
+            return totalLag;
         }
     }
 
@@ -37,6 +50,7 @@ final class DifferencedRows {
     private final int laneCount;
     private final long sourceStepCount;
     private final Format format;
+    private final @Nullable DifferencedRows parent;
     private final int totalDifferenceLag;
     private double[] elements = new double[0];
     private double[] lowElements = new double[0];
@@ -45,6 +59,13 @@ final class DifferencedRows {
     private long blockEndStep;
 
     DifferencedRows(Source source, int laneCount, long sourceStepCount, Format format) {
+        this(source, laneCount, sourceStepCount, format, null);
+    }
+
+    /** {@code parent} is the same source in {@link Format#findParent}, whose block is differenced instead of reading the source. */
+    DifferencedRows(
+            Source source, int laneCount, long sourceStepCount, Format format, @Nullable DifferencedRows parent) {
+        this.parent = parent;
         this.source = source;
         this.laneCount = laneCount;
         this.sourceStepCount = sourceStepCount;
@@ -84,12 +105,23 @@ final class DifferencedRows {
             elements = new double[stepCount * laneCount];
             lowElements = new double[elements.length * (format.precision().getWidth() - 1)];
         }
+        if (parent != null) {
+            int blockLength = stepCount - totalDifferenceLag;
+            int tileIndex = parent.loadTile(blockFirstStep + maxLag, blockLength - maxLag, maxLag + 1);
+            subtractLag(
+                    parent.elements,
+                    tileIndex - (maxLag + 1) * laneCount,
+                    laneCount,
+                    elements,
+                    blockLength * laneCount);
+            return;
+        }
         Arrays.fill(lowElements, 0);
         source.readSteps(blockFirstStep - totalDifferenceLag, stepCount, elements);
         for (int lag : format.lags()) {
             stepCount -= lag;
             if (format.precision() == Precision.DOUBLE) {
-                differenceInPlace(elements, stepCount * laneCount, lag * laneCount);
+                subtractLag(elements, 0, lag * laneCount, elements, stepCount * laneCount);
             } else {
                 differenceWithCompensation(stepCount * laneCount, lag * laneCount);
             }
@@ -105,15 +137,15 @@ final class DifferencedRows {
         }
     }
 
-    private static void differenceInPlace(double[] values, int count, int distance) {
+    private static void subtractLag(double[] values, int firstIndex, int distance, double[] target, int count) {
         int i = 0;
         for (; i < SPECIES.loopBound(count); i += SPECIES.length()) {
-            DoubleVector.fromArray(SPECIES, values, i + distance)
-                    .sub(DoubleVector.fromArray(SPECIES, values, i))
-                    .intoArray(values, i);
+            DoubleVector.fromArray(SPECIES, values, firstIndex + i + distance)
+                    .sub(DoubleVector.fromArray(SPECIES, values, firstIndex + i))
+                    .intoArray(target, i);
         }
         for (; i < count; i++) {
-            values[i] = values[i + distance] - values[i];
+            target[i] = values[firstIndex + i + distance] - values[firstIndex + i];
         }
     }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** Consecutive filters and products of a program, renumbered as the body of one {@link Loop}. */
 final class FusedStage {
-    static final int MAX_REGISTER_LAG = 4;
+    static final int MAX_REGISTER_LAG = 5;
 
     private final Program part;
     private final int laneCount;

@@ -141,13 +141,7 @@ final class LoopGenerator {
         shape.body().filters().forEach(this::emitFilter);
         for (int i = 0; i < sumSlots.length; i++) {
             Product product = shape.body().products().get(i);
-            if (product.right().signal() == shape.constantSignal()) {
-                code.loadLocal(valueKind, getSlot(product.left())).loadLocal(valueKind, sumSlots[i]);
-                instructions.emitAdd(code);
-                code.storeLocal(valueKind, sumSlots[i]);
-            } else {
-                emitMultiplyAdd(getSlot(product.left()), getSlot(product.right()), sumSlots[i]);
-            }
+            emitMultiplyAdd(getSlot(product.left()), product.right(), sumSlots[i]);
         }
         for (int[] slots : valueSlots) {
             for (int lag = slots.length - 1; lag > 0; lag--) {
@@ -160,7 +154,7 @@ final class LoopGenerator {
         int outputSlot = valueSlots[filter.signal()][0];
         code.loadLocal(valueKind, getSlot(filter.input())).storeLocal(valueKind, outputSlot);
         for (Term term : filter.terms()) {
-            emitMultiplyAdd(getSlot(term.operand()), weightSlots[term.weightIndex()], outputSlot);
+            emitMultiplyAdd(weightSlots[term.weightIndex()], term.operand(), outputSlot);
         }
         if (shape.storedSignals().contains(filter.signal())) {
             emitSignalStore(filter.signal(), 0);
@@ -187,9 +181,16 @@ final class LoopGenerator {
         }
     }
 
-    private void emitMultiplyAdd(int leftSlot, int rightSlot, int sumSlot) {
-        code.loadLocal(valueKind, leftSlot).loadLocal(valueKind, rightSlot).loadLocal(valueKind, sumSlot);
-        instructions.emitFma(code);
+    /** A product with the constant signal is an addition, for which some processors have units of their own. */
+    private void emitMultiplyAdd(int leftSlot, Operand right, int sumSlot) {
+        code.loadLocal(valueKind, leftSlot);
+        if (right.signal() == shape.constantSignal()) {
+            code.loadLocal(valueKind, sumSlot);
+            instructions.emitAdd(code);
+        } else {
+            code.loadLocal(valueKind, getSlot(right)).loadLocal(valueKind, sumSlot);
+            instructions.emitFma(code);
+        }
         code.storeLocal(valueKind, sumSlot);
     }
 

@@ -70,9 +70,11 @@ public final class Recurrence {
                 precision);
         shape = new RecurrenceShape(order, meanCount == 1, derivativeOrder);
         graphs = FilterGraph.getVariants(shape);
+        DD[] weighted = DoubleDoubles.createZeros(order.getCoefficientCount() + 1);
+        System.arraycopy(coefficients, 0, weighted, 0, coefficients.length);
         weights = precision == Precision.DOUBLE
-                ? DoubleDoubles.getHighParts(coefficients)
-                : Doubles.concat(DoubleDoubles.getHighParts(coefficients), DoubleDoubles.getLowParts(coefficients));
+                ? DoubleDoubles.getHighParts(weighted)
+                : Doubles.concat(DoubleDoubles.getHighParts(weighted), DoubleDoubles.getLowParts(weighted));
         Arrays.setAll(weights, i -> -weights[i]);
         rowFormat = new DifferencedRows.Format(order.listDifferencePeriods(), precision);
     }

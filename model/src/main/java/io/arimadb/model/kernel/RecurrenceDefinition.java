@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * -B^(j s) / theta}; by the mean, replaces {@code x} by -1. Equal filters are shared, so derivatives that differ only in
  * {@code i} or {@code j} are lags of one signal, and the cost per row follows the number of coefficients.
  *
- * <p>The weight at a coefficient's index is that coefficient negated.
+ * <p>The weight at a coefficient's index is that coefficient negated. An order without a mean has a weight of 0 for it.
  */
 final class RecurrenceDefinition {
     static final int NO_FEEDBACK = -1;
@@ -39,6 +39,9 @@ final class RecurrenceDefinition {
 
     /** A loop's current values, besides its weights, lags and sums. */
     private static final int TEMPORARY_REGISTER_COUNT = 3;
+
+    /** A larger loop spills on AVX-512, and then takes up to three times as long. */
+    private static final int MAX_FUSED_CENTERING_REGISTER_COUNT = 28;
 
     /** Adds a product, times {@code multiplier} and each of {@code gains}, to a sum. */
     record Summand(int sumIndex, int productIndex, double multiplier, List<Gain> gains) {}
@@ -80,7 +83,7 @@ final class RecurrenceDefinition {
             }
         }
         centered = defineCenteredSeries();
-        if (shape.isCommon()) {
+        if (shape.isCommon() && !isCenteringFused()) {
             endSection();
         }
         residual = defineDerivative(List.of());
@@ -135,17 +138,14 @@ final class RecurrenceDefinition {
         internProduct(residual.operand(), ONE);
         int p = getFactor(0).p();
         int q = getFactor(0).q();
-        // The weights, lags and sums of the derivatives, and those that the residuals add.
-        int derivativeRegisterCount = q + (Math.max(p, q) + q) + (p + q);
-        int registerCount = derivativeRegisterCount + p + q + 2;
-        boolean isSplit = isSteady && p > 0 && q > 0 && registerCount >= LoopLayout.REGISTER_COUNT;
+        boolean isSplit = isSteady && p > 0 && q > 0 && countMainRegisters() >= LoopLayout.REGISTER_COUNT;
         if (isSplit) {
             endSection();
         }
         for (Coefficient coefficient : listCoefficients()) {
             if (isSplit
                     && coefficient.equals(new Coefficient(Kind.MA, 0, 1))
-                    && derivativeRegisterCount + TEMPORARY_REGISTER_COUNT > LoopLayout.REGISTER_COUNT) {
+                    && countDerivativeRegisters() + TEMPORARY_REGISTER_COUNT > LoopLayout.REGISTER_COUNT) {
                 endSection();
             }
             internProduct(
@@ -205,7 +205,28 @@ final class RecurrenceDefinition {
     private Operand defineCenteredSeries() {
         Operand series = new Operand(Program.INPUT, 0);
         Term mean = new Term(ONE, order.getCoefficientCount());
-        return shape.hasMean() ? addFilter(series, List.of(mean)) : series;
+        return shape.hasMean() || isCenteringFused() ? addFilter(series, List.of(mean)) : series;
+    }
+
+    /**
+     * Returns whether the main loop subtracts the mean, which is 0 if the order has none. It then reads each row once, and keeps
+     * the lags in registers. The vector width must not decide this, since the program's length affects the summation order.
+     */
+    private boolean isCenteringFused() {
+        int p = getFactor(0).p();
+        return shape.isCommon() && countMainRegisters() + p + 1 <= MAX_FUSED_CENTERING_REGISTER_COUNT;
+    }
+
+    /** Counts the weights, lags and sums of the derivatives of a common shape. */
+    private int countDerivativeRegisters() {
+        int p = getFactor(0).p();
+        int q = getFactor(0).q();
+        return q + (Math.max(p, q) + q) + (p + q);
+    }
+
+    /** Also counts those that the residuals add. */
+    private int countMainRegisters() {
+        return countDerivativeRegisters() + getFactor(0).p() + getFactor(0).q() + 2;
     }
 
     /** Defines the derivative of the residual by at most two {@code coefficients}, the longer period first. */

@@ -159,7 +159,7 @@ public final class StatePrediction {
             double error = ImpulseResponse.measureInterpolationError(
                     graph,
                     computeResponse(lag),
-                    responses[graph.maxLags()[Program.INPUT] + 1],
+                    responses[compensated.getShape().order().getArLag() + 1],
                     nodeResponses,
                     basis.getValues());
             if (!(error <= MAX_INTERPOLATION_ERROR)) {

@@ -1,11 +1,5 @@
 package io.arimadb.model.start;
 
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.LinkedBlockingQueue;
-
 import com.google.common.collect.Iterables;
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitOptions;
@@ -21,6 +15,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Chooses the local minimum. Runs from the minima of nested orders and from a fixed list of points are compared on the
@@ -59,7 +58,7 @@ public final class StartingRule {
         explorers.allowCoreThreadTimeOut(true);
     }
 
-        /**
+    /**
      * Calls {@code action}, which chooses the starts of {@code order}, while other threads explore the orders that it contains.
      * One thread would explore them in turn, and a search waits for its largest order.
      */
