@@ -2,12 +2,8 @@ package io.arimadb.worker;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.model.kernel.KernelWarmUp;
-import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
@@ -25,17 +21,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One worker process: a machine's segments, with their blocks and chunks, behind one RPC port. */
 public final class Worker implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
-    private static final long WARM_UP_BLOCK_BYTES = 16 << 20;
-    private static final long REDISTRIBUTION_WARM_UP_BLOCK_BYTES = 48 << 20;
 
     private final FairExecutor executor =
             new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
@@ -44,18 +34,15 @@ public final class Worker implements AutoCloseable {
     private final BlockScrubber scrubber;
     private final int segmentCount;
 
-    /** Workers without TLS share one machine and often serve only short series, so they warm up on demand. */
-    private final boolean defersWarmUp;
-
     private final ChunkStore chunkStore;
     private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
-    private final List<Thread> warmUpThreads;
+    private final WorkerWarmUp warmUp;
 
     private Worker(WorkerConfig config) {
         segmentCount = config.segmentCount();
-        defersWarmUp = config.tls() == null;
+
         List<Path> directories = IntStream.range(0, segmentCount)
                 .mapToObj(index -> config.dataDirectory().resolve("segment-" + index))
                 .toList();
@@ -89,8 +76,12 @@ public final class Worker implements AutoCloseable {
                 config.tls(),
                 WorkerIdCheck.interceptServices(membership::getWorkerId, services));
         membership.joinCluster(config.coordinators());
-        Thread.Builder threads = Thread.ofPlatform().name("warm-up-", 0).daemon();
-        warmUpThreads = List.of(threads.start(this::warmUp), threads.start(() -> warmUpRedistribution(config, peers)));
+        // Workers without TLS share one machine and often serve only short series, so they warm up on demand.
+        warmUp = new WorkerWarmUp(
+                config.tls() == null ? this::sumBlockBytes : () -> Long.MAX_VALUE,
+                chunkStore,
+                new RedistributionWarmUp(config.tls(), executor, memoryBudget),
+                peers);
     }
 
     /** Starts serving, and joins the cluster in the background. */
@@ -113,8 +104,7 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
-        warmUpThreads.forEach(Thread::interrupt);
-        warmUpThreads.forEach(Uninterruptibles::joinUninterruptibly);
+        warmUp.close();
         membership.close();
         server.close();
         channels.close();
@@ -136,37 +126,10 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    /** Prepares code and memory for long series. */
-    private void warmUp() {
-        try {
-            waitForBlocks(WARM_UP_BLOCK_BYTES);
-            KernelWarmUp.startInBackground(SummaryTask::warmUpLoops);
-            chunkStore.maintainMemoryReserve();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private void warmUpRedistribution(WorkerConfig config, WorkerDirectory peers) {
-        try {
-            waitForBlocks(REDISTRIBUTION_WARM_UP_BLOCK_BYTES);
-            new RedistributionWarmUp(config.tls(), executor, memoryBudget).runRounds(chunkStore, peers);
-            LOGGER.info("Redistribution warm-up finished");
-        } catch (ArimadbException e) {
-            LOGGER.info("Redistribution warm-up stopped: {}", e.getMessage());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private void waitForBlocks(long byteCount) throws InterruptedException {
-        while (defersWarmUp
-                && getSegmentUsage().stream()
-                                .mapToLong(SegmentUsage::getDiskUsedBytes)
-                                .sum()
-                        < byteCount) {
-            Thread.sleep(Duration.ofMillis(250));
-        }
+    private long sumBlockBytes() {
+        return IntStream.range(0, segmentCount)
+                .mapToLong(blockStore::getUsedBytes)
+                .sum();
     }
 
     private List<SegmentUsage> getSegmentUsage() {

@@ -14,10 +14,16 @@ public final class JavaCommand {
 
     /** Returns a mutable list of this JVM's executable and the options in {@code jvm.options}. */
     public static List<String> create() throws IOException {
-        List<String> command =
-                new ArrayList<>(Resources.readLines(Resources.getResource(JavaCommand.class, "jvm.options"), UTF_8));
-        command.removeIf(line -> !line.startsWith("-"));
+        List<String> command = readOptions("jvm.options");
         command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         return command;
+    }
+
+    /** Returns a mutable list of the options in the resource {@code fileName}, without its comments. */
+    static List<String> readOptions(String fileName) throws IOException {
+        List<String> lines =
+                new ArrayList<>(Resources.readLines(Resources.getResource(JavaCommand.class, fileName), UTF_8));
+        lines.removeIf(line -> !line.startsWith("-"));
+        return lines;
     }
 }

@@ -23,6 +23,9 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
 
     List<String> buildCommand(NodeSpec node) throws IOException {
         List<String> command = JavaCommand.create();
+        if (node.role() == Role.WORKER) {
+            command.addAll(JavaCommand.readOptions("worker.options"));
+        }
         command.addAll(getJavaOptions(node));
         command.add(Main.class.getName());
         command.add(node.role().getName());

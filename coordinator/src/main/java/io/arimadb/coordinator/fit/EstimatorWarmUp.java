@@ -21,7 +21,8 @@ public final class EstimatorWarmUp {
     private static final int MIN_BLOCK_COUNT = 64;
 
     private static final int ROW_COUNT = 20_000;
-    private static final int SEARCH_COUNT = 6;
+    private static final int SEARCH_COUNT = 4;
+    private static final Duration SEARCH_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** Above this machine load, the compiler threads would delay users' work, so each fit waits {@link #SATURATED_DELAY}. */
     private static final double SATURATED_CPU_LOAD = 0.85;
@@ -30,17 +31,17 @@ public final class EstimatorWarmUp {
 
     private EstimatorWarmUp() {}
 
-    /** Runs a few seconds of background work, once, when the cluster has grown enough. */
+    /** Runs a few seconds of background work, once, when the cluster has grown enough. It pauses during searches. */
     public static Catalog.Registration schedule(Catalog catalog) {
         AtomicBoolean isStarted = new AtomicBoolean();
         return catalog.addChangeListener(state -> {
             if (state.getAllReplicas().size() >= MIN_BLOCK_COUNT && !isStarted.getAndSet(true)) {
-                Thread.ofPlatform().name("warm-up").daemon().start(EstimatorWarmUp::runSearches);
+                Thread.ofPlatform().name("warm-up").daemon().start(() -> runSearches(catalog));
             }
         });
     }
 
-    private static void runSearches() {
+    private static void runSearches(Catalog catalog) {
         double[] values = new double[ROW_COUNT];
         new SeriesGenerator(
                         new SeriesSpec(ROW_COUNT, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
@@ -50,6 +51,9 @@ public final class EstimatorWarmUp {
         for (int i = 0; i < SEARCH_COUNT; i++) {
             Estimator estimator = new Estimator(FitOptions.DEFAULT);
             for (var order : OrderList.parse("(0..5,0..2,0..3)")) {
+                while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()) {
+                    Blocking.sleep(SEARCH_POLL_INTERVAL);
+                }
                 if (system.getCpuLoad() > SATURATED_CPU_LOAD) {
                     Blocking.sleep(SATURATED_DELAY);
                 }

@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Compiles the kernels of all {@linkplain RecurrenceShape#isCommon common} shapes before a fit needs them. Other kernels are compiled once they are hot. */
@@ -28,37 +28,36 @@ public final class KernelWarmUp {
     /** These decay within a chunk's history, within a lane, and beyond it. */
     private static final double[] MA_ROOTS = {0.5, 0.98, 0.9999};
 
-    private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
+    /** Blocks while the processor is needed for other work. */
+    public interface IdleWait {
+        void waitUntilIdle() throws InterruptedException;
+    }
 
     private KernelWarmUp() {}
 
     /**
-     * Returns at once. The first call starts about ten seconds of background work, so call it only once the process has reason
-     * to expect millions of rows.
+     * Takes several seconds of processor time, so call it only once the process has reason to expect millions of rows.
      *
      * @param summaryWarmUp runs first, on the same chunk and thread, because a search starts with a summary
+     * @param idleWait is called before each step
      */
-    public static void startInBackground(Consumer<ChunkValues> summaryWarmUp) {
-        if (!IS_STARTED.getAndSet(true)) {
-            LoopCompiler.EXECUTOR.execute(() -> runCommonSearch(summaryWarmUp));
-        }
-    }
-
-    private static void runCommonSearch(Consumer<ChunkValues> summaryWarmUp) {
+    public static void compileKernels(Consumer<ChunkValues> summaryWarmUp, IdleWait idleWait)
+            throws InterruptedException {
         double[] values = new SplittableRandom(0).doubles(ROW_COUNT).toArray();
         // Compiled code is specific to the kind of arena, and a worker's chunks are in shared ones.
         try (Arena arena = Arena.ofShared()) {
             ChunkValues chunk =
                     ChunkValues.write(values, ROW_COUNT, arena.allocate(ChunkValues.getByteSize(ROW_COUNT)));
+            idleWait.waitUntilIdle();
             summaryWarmUp.accept(chunk);
-            runTasks(chunk, values);
+            runTasks(chunk, values, idleWait);
         }
     }
 
     /** Compiles the loops that only the first chunks of a series need last. */
-    private static void runTasks(ChunkValues chunk, double[] history) {
+    private static void runTasks(ChunkValues chunk, double[] history, IdleWait idleWait) throws InterruptedException {
         List<Recurrence> recurrences = listCommonRecurrences();
-        recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().steady()));
+        compileLoops(recurrences, FilterGraph.Variants::steady, idleWait);
         for (int run = 0; run < MOMENT_RUN_COUNT; run++) {
             BlockMoments.getMoments(
                     new ChunkRows(chunk, history), recurrences.getFirst().getRowFormat());
@@ -66,10 +65,11 @@ public final class KernelWarmUp {
         try (BudgetedCache cache = new BudgetedCache(new MemoryBudget(4 * CACHE_BYTES), "the warm-up", CACHE_BYTES)) {
             SplittableRandom random = new SplittableRandom(0);
             for (int search = 0; search < SEARCH_COUNT; search++) {
+                idleWait.waitUntilIdle();
                 runSearch(chunk.withCache(cache, 0), history, random);
             }
         }
-        recurrences.forEach(recurrence -> compileLoops(recurrence.getGraphs().exact()));
+        compileLoops(recurrences, FilterGraph.Variants::exact, idleWait);
     }
 
     /** Takes the branches of a real search's two passes, so that the JIT compiler need not discard its code later. */
@@ -121,7 +121,12 @@ public final class KernelWarmUp {
         return recurrences;
     }
 
-    private static void compileLoops(FilterGraph graph) {
-        graph.sumKernels().interleaved().compileLoops();
+    private static void compileLoops(
+            List<Recurrence> recurrences, Function<FilterGraph.Variants, FilterGraph> variant, IdleWait idleWait)
+            throws InterruptedException {
+        for (Recurrence recurrence : recurrences) {
+            idleWait.waitUntilIdle();
+            variant.apply(recurrence.getGraphs()).sumKernels().interleaved().compileLoops();
+        }
     }
 }

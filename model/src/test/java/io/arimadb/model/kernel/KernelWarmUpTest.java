@@ -1,10 +1,12 @@
 package io.arimadb.model.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -44,6 +46,21 @@ class KernelWarmUpTest {
                     .usingRecursiveComparison()
                     .isEqualTo(ChunkEvaluation.evaluateTasks(chunk, inputs, KernelKind.SCALAR));
         }
+    }
+
+    @Test
+    void waitsForAnIdleProcessBeforeEachStep() {
+        List<String> events = new ArrayList<>();
+
+        assertThatThrownBy(() -> KernelWarmUp.compileKernels(_ -> events.add("summary"), () -> {
+                    events.add("wait");
+                    if (events.size() > 1) {
+                        throw new InterruptedException();
+                    }
+                }))
+                .isInstanceOf(InterruptedException.class);
+
+        assertThat(events).containsExactly("wait", "summary", "wait");
     }
 
     private static Set<Loop.Shape> listLoops(FilterGraph graph) {

@@ -186,7 +186,13 @@ public final class ChunkStore implements AutoCloseable {
         }
     }
 
-    void waitUntilIdle() throws InterruptedException {
+    /** Delays {@link #waitUntilIdle} for work that precedes the use of chunks, such as a sort. */
+    void recordUse() {
+        lastUseNanos = System.nanoTime();
+    }
+
+    /** Returns once no chunk has been used or prepared for {@link #IDLE_DELAY}. */
+    public void waitUntilIdle() throws InterruptedException {
         while (System.nanoTime() - lastUseNanos < IDLE_DELAY.toNanos()) {
             Thread.sleep(IDLE_DELAY);
         }
@@ -268,7 +274,7 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     private synchronized void insertEntry(ChunkView view, ChunkContents contents) {
-        lastUseNanos = System.nanoTime();
+        recordUse();
         if (entries.containsKey(view)) {
             contents.close();
             return;
@@ -281,7 +287,7 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     private synchronized @Nullable Entry useEntry(ChunkView view) {
-        lastUseNanos = System.nanoTime();
+        recordUse();
         Entry entry = entries.get(view);
         if (entry != null) {
             entry.isSpare = false;

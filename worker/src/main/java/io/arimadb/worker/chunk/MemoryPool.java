@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class MemoryPool implements AutoCloseable {
     private static final int CACHE_LINE_BYTES = 64;
     private static final int RESERVE_DIVISOR = 3;
+
+    /** A third of a large machine's budget would take longer to touch than most searches need. */
+    private static final long MAX_RESERVE_BYTES = 512 << 20;
     /** Eight chunks of the default size, with their keys. */
     private static final long MAX_SLAB_BYTES = 65 << 20;
 
@@ -58,7 +61,7 @@ final class MemoryPool implements AutoCloseable {
     boolean growReserve() {
         long totalBytes =
                 slabs.stream().mapToLong(slab -> slab.memory.byteSize()).sum();
-        return totalBytes - usedBytes.get() < budgetBytes / RESERVE_DIVISOR
+        return totalBytes - usedBytes.get() < Math.min(MAX_RESERVE_BYTES, budgetBytes / RESERVE_DIVISOR)
                 && totalBytes + slabBytes <= budgetBytes
                 && slabs.add(new Slab(slabBytes));
     }

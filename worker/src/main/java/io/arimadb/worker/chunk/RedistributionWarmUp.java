@@ -37,11 +37,12 @@ import org.jspecify.annotations.Nullable;
  * own loopback server, and stores nothing.
  */
 public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
-    private static final int ROUND_COUNT = 60;
+    private static final int ROUND_COUNT = 24;
     private static final int BLOCK_COUNT = 64;
     private static final int BLOCKS_PER_SOURCE = 8;
     private static final int RANGE_COUNT = 4;
     private static final int RANGE_ROWS_LOG2 = 16;
+    private static final int RUN_ROW_COUNT = 4096;
     private static final Duration CONNECTION_INTERVAL = Duration.ofMillis(50);
 
     /** In a larger cluster, a worker fetches through relays and meets few of its peers. */
@@ -53,7 +54,7 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
             .setIntervalCount(RANGE_COUNT)
             .build();
 
-    /** Takes a few seconds of processor time, and pauses while {@code workerStore} is in use. */
+    /** Takes about two seconds of processor time, and pauses while {@code workerStore} is in use. */
     public void runRounds(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
         List<Block> blocks = createShuffledBlocks();
         SortRangesRequest request = createRequest();
@@ -97,16 +98,23 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
         }
     }
 
-    /** Half of the ranges have full precision and half have decimals, which are encoded differently. */
+    /**
+     * Half of the ranges have full precision and half have decimals, which are encoded differently. One of each is shuffled by
+     * row and must be sorted; the other is shuffled in runs, which are concatenated.
+     */
     private static List<Block> createShuffledBlocks() {
         List<RowBatch.Builder> builders = Stream.generate(() -> RowBatch.builder(COLUMN_TYPES))
                 .limit(BLOCK_COUNT)
                 .toList();
         SplittableRandom random = new SplittableRandom(0);
         double value = 0;
+        int blockIndex = 0;
         for (int key = 0; key < RANGE_COUNT << RANGE_ROWS_LOG2; key++) {
             value += random.nextGaussian();
-            RowBatch.Builder builder = builders.get(random.nextInt(BLOCK_COUNT));
+            if ((key >> RANGE_ROWS_LOG2) % 2 == 0 || key % RUN_ROW_COUNT == 0) {
+                blockIndex = random.nextInt(BLOCK_COUNT);
+            }
+            RowBatch.Builder builder = builders.get(blockIndex);
             builder.appendLong(0, key);
             builder.appendDouble(
                     1, (key >> RANGE_ROWS_LOG2) < RANGE_COUNT / 2 ? value : Math.rint(value * 1000) / 1000);

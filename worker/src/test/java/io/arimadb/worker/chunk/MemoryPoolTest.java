@@ -6,10 +6,20 @@ import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class MemoryPoolTest {
+    @Example
+    void reserveOfALargeBudgetEndsAtEightSlabs() {
+        try (var pool = new MemoryPool(100L << 30)) {
+            assertThat(Stream.generate(pool::growReserve).limit(9))
+                    .containsExactly(true, true, true, true, true, true, true, true, false);
+        }
+    }
+
     @Property(seed = "1", tries = 20)
     void allocationsAreAlignedAndDisjoint(@ForAll long seed) {
         var random = new Random(seed);
