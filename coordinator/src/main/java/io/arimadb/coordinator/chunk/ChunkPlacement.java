@@ -1,10 +1,11 @@
 package io.arimadb.coordinator.chunk;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -37,8 +38,9 @@ final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final SortedRanges sortedRanges;
-    /** One element for each running attempt of any job. */
-    private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
+    /** The series of each running attempt, by worker id. */
+    private final ListMultimap<Integer, SeriesContext> runningAttempts =
+            Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
 
     private int nextTargetIndex;
 
@@ -148,14 +150,17 @@ final class ChunkPlacement {
         }
     }
 
-    /** Counts the worker as busy until {@code call} ends. */
-    void trackAttempt(int workerId, ListenableFuture<?> call) {
-        busyWorkerIds.add(workerId);
-        call.addListener(() -> busyWorkerIds.remove(workerId), MoreExecutors.directExecutor());
+    /** Counts the worker as busy with the series of {@code context} until {@code call} ends. */
+    void trackAttempt(int workerId, SeriesContext context, ListenableFuture<?> call) {
+        runningAttempts.put(workerId, context);
+        call.addListener(() -> runningAttempts.remove(workerId, context), MoreExecutors.directExecutor());
     }
 
-    boolean isBusy(int workerId) {
-        return busyWorkerIds.contains(workerId);
+    /** The passes of one search end at about the same time, so they do not count against each other. */
+    boolean isBusyWithOthers(int workerId, SeriesContext context) {
+        synchronized (runningAttempts) {
+            return !runningAttempts.get(workerId).stream().allMatch(context::equals);
+        }
     }
 
     boolean isHeldBy(Chunk chunk, WorkerStatus worker) {

@@ -57,7 +57,7 @@ final class ScheduledChunkJob implements Job {
         this.job = job;
         this.chunks = job.getChunks();
         this.treeMergeWorkerCount = treeMergeWorkerCount;
-        sharing = new WorkSharing(cluster, placement::isBusy);
+        sharing = new WorkSharing(cluster, workerId -> placement.isBusyWithOthers(workerId, context));
     }
 
     /** Records the workers' speeds, and returns the number of times that a chunk was retried or hedged. */
@@ -183,7 +183,7 @@ final class ScheduledChunkJob implements Job {
                                         .build());
                             },
                             directExecutor());
-            placement.trackAttempt(getWorkerId(), call);
+            placement.trackAttempt(getWorkerId(), context, call);
             sharing.addAttempt(assignment, () -> Optional.ofNullable(preemptiblePassId));
             return call;
         }

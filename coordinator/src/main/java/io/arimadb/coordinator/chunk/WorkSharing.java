@@ -24,7 +24,7 @@ final class WorkSharing {
     private final IntPredicate isBusy;
     private final Map<Integer, Candidate> candidatesByWorker = new LinkedHashMap<>();
 
-    /** In rows per nanosecond, from each worker's latest attempt. */
+    /** In rows per nanosecond, for each worker whose latest attempt has ended. */
     private final Map<Integer, Double> ratesByWorker = new HashMap<>();
 
     private boolean hasPreempted;
@@ -36,13 +36,14 @@ final class WorkSharing {
      */
     private record Candidate(Assignment assignment, Supplier<Optional<PassId>> passId) {}
 
-    /** {@code isBusy} tells whether a worker runs an attempt of any job. */
+    /** {@code isBusy} tells whether a worker runs an attempt of another search. */
     WorkSharing(ChunkCluster cluster, IntPredicate isBusy) {
         this.cluster = cluster;
         this.isBusy = isBusy;
     }
 
     void addAttempt(Assignment assignment, Supplier<Optional<PassId>> passId) {
+        ratesByWorker.remove(assignment.worker().id());
         if (assignment.indexes().size() >= MIN_CHUNK_COUNT
                 && assignment.absentChunks().isEmpty()) {
             candidatesByWorker.put(assignment.worker().id(), new Candidate(assignment, passId));

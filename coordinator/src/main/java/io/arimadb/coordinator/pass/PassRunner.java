@@ -52,6 +52,9 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     /** A history of at least this length goes from worker to worker. The coordinator caches shorter ones. */
     static final int MIN_PEER_HISTORY_LENGTH = Integer.getInteger("arimadb.minPeerHistoryLength", 1 << 13);
 
+    private static final int SHORT_READ_LENGTH = 512;
+    private static final int LONG_READ_LENGTH = 4096;
+
     /** One result for each task of a pass. */
     public record PassResult(List<TaskResult> results, PassReport report) {}
 
@@ -265,7 +268,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     /** Reads a rounded-up length, so that passes with different history lengths share the cached values. */
     private ListenableFuture<ChunkItem> addHistory(ChunkItem item, int historyLength) {
         long endRowIndex = item.getPass().getFirstRowIndex();
-        int readCount = (int) Math.min(endRowIndex, IntMath.ceilingPowerOfTwo(Math.max(historyLength, 512)));
+        int readCount = (int) Math.min(
+                endRowIndex,
+                historyLength <= SHORT_READ_LENGTH
+                        ? SHORT_READ_LENGTH
+                        : IntMath.ceilingPowerOfTwo(Math.max(historyLength, LONG_READ_LENGTH)));
         int firstByteIndex = Math.max(0, readCount - historyLength) * Double.BYTES;
         return Futures.transform(
                 startRead(endRowIndex - readCount, readCount),
