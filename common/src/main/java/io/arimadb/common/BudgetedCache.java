@@ -1,5 +1,9 @@
 package io.arimadb.common;
 
+import java.util.function.Predicate;
+
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -33,6 +37,13 @@ public final class BudgetedCache implements AutoCloseable {
     /** Returns the value of {@code key} if it has been computed and is still kept. */
     public synchronized Optional<Object> findValue(Object key) {
         return Optional.ofNullable(entries.get(key)).flatMap(entry -> entry.value.findValue());
+    }
+
+    /** Evicts the values whose keys match {@code filter}. A computation that is running still serves its callers. */
+    public synchronized void removeValues(Predicate<Object> filter) {
+        for (Object key : entries.keySet().stream().filter(filter).toList()) {
+            reservation.tryResize(reservation.getByteCount() - requireNonNull(entries.remove(key)).byteCount);
+        }
     }
 
     @Override

@@ -33,6 +33,9 @@ public final class ChunkValues {
     private final int rowCount;
     private final BiFunction<StatisticKey, Supplier<?>, Object> statistics;
 
+    /** The key of a statistic in the cache of {@link #withCache}. */
+    public record CacheKey(Object chunkId, StatisticKey statistic) {}
+
     private ChunkValues(MemorySegment segment, int rowCount, BiFunction<StatisticKey, Supplier<?>, Object> statistics) {
         this.segment = segment.asSlice(0, getByteSize(rowCount));
         this.rowCount = rowCount;
@@ -73,7 +76,7 @@ public final class ChunkValues {
         return new ChunkValues(
                 segment,
                 rowCount,
-                (key, computation) -> cache.getValue(List.of(chunkId, key), key.estimateBytes(), computation));
+                (key, computation) -> cache.getValue(new CacheKey(chunkId, key), key.estimateBytes(), computation));
     }
 
     public int getRowCount() {

@@ -1,5 +1,10 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.rpc.proto.ChunkView;
+import java.util.Set;
+import io.arimadb.rpc.proto.ChunkId;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -151,6 +156,9 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     public void dropChunks(DropChunksRequest request, StreamObserver<Acknowledgement> observer) {
         RpcCalls.respond(observer, () -> {
             store.dropChunks(request.getIdsList());
+            // Unlike an evicted chunk, a dropped one is not built here again.
+            Set<ChunkId> ids = Set.copyOf(request.getIdsList());
+            statistics.removeValues(key -> key instanceof ChunkValues.CacheKey(ChunkView view, _) && ids.contains(view.getId()));
             return Acknowledgement.getDefaultInstance();
         });
     }

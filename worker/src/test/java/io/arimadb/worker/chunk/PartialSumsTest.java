@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.rpc.proto.DropChunksRequest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -53,7 +55,8 @@ class PartialSumsTest {
     private final WorkerDirectory workers = new WorkerDirectory(channels);
     private final ChunkClient client = new ChunkClient(workers);
     private final List<ChunkStore> stores = new ArrayList<>();
-    private final List<RpcServer> servers = new ArrayList<>();
+    private final List<MemoryBudget> budgets = new ArrayList<>();
+private final List<RpcServer> servers = new ArrayList<>();
 
     @BeforeEach
     void startWorkers() {
@@ -69,8 +72,9 @@ class PartialSumsTest {
                 long[] keys = LongStream.range(0, CHUNK_ROW_COUNT).toArray();
                 store.addChunk(createView(index).getId(), new Readings(keys, rows, CHUNK_ROW_COUNT));
             }
-            ChunkService service =
-                    new ChunkService(store, _ -> null, _ -> {}, workers, executor, new MemoryBudget(1 << 28));
+            budgets.add(new MemoryBudget(1 << 28));
+ChunkService service =
+                    new ChunkService(store, _ -> null, _ -> {}, workers, executor, budgets.getLast());
             RpcServer server = RpcServer.start("localhost", 0, null, List.of(service));
             closer.register(server::close);
             addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
@@ -123,6 +127,24 @@ class PartialSumsTest {
         assertThat(withoutChunk.getMissingIndexesList()).containsExactly(3);
         assertThat(withoutHistory.getStoredSumIdsList()).isEmpty();
         assertThat(withoutHistory.getFailedSumIdsList()).containsExactly(createSumId(2));
+    }
+
+    @Test
+    void droppingAChunkReleasesItsSummary() {
+        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder()
+                .addTasks(TaskMessages.toMessage(new SummaryTask(Differencing.NONE, 1024, 0, null)))
+                .setMaxChunkRowCount(CHUNK_ROW_COUNT);
+        request.addItemsBuilder().setView(createView(0)).getPassBuilder();
+        client.call(0, stub -> stub.processChunks(request.build()));
+
+        dropChunk(1);
+        assertThat(budgets.getFirst().getUserBytes("(caches)")).isPositive();
+        dropChunk(0);
+        assertThat(budgets.getFirst().getUserBytes("(caches)")).isZero();
+    }
+
+    private void dropChunk(int index) {
+        client.call(0, stub -> stub.dropChunks(DropChunksRequest.newBuilder().addIds(createView(index).getId()).build()));
     }
 
     /** Asks all workers, and expects the sums of the first {@code workerCount}. */
