@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -28,6 +27,8 @@ public final class ChunkValues {
             : DoubleVector.SPECIES_512;
 
     private static final int TILE_LENGTH = 256;
+    /** Short enough for the lanes to be read as eight concurrent streams. */
+    private static final int WRITE_TILE_LENGTH = 32;
 
     private final MemorySegment segment;
     private final int rowCount;
@@ -49,11 +50,14 @@ public final class ChunkValues {
     /** Interleaves the first {@code rowCount} of {@code values} into {@code target}. */
     public static ChunkValues write(double[] values, int rowCount, MemorySegment target) {
         int laneLength = rowCount / LANE_COUNT;
-        for (int step = 0; step < laneLength; step++) {
+        double[] tile = new double[WRITE_TILE_LENGTH * LANE_COUNT];
+        for (int step = 0; step < laneLength; step += WRITE_TILE_LENGTH) {
+            int stepCount = Math.min(WRITE_TILE_LENGTH, laneLength - step);
             for (int lane = 0; lane < LANE_COUNT; lane++) {
-                target.setAtIndex(
-                        JAVA_DOUBLE_UNALIGNED, (long) step * LANE_COUNT + lane, values[lane * laneLength + step]);
+                spreadLane(values, lane * laneLength + step, stepCount, tile, lane);
             }
+            MemorySegment.copy(
+                    tile, 0, target, JAVA_DOUBLE_UNALIGNED, getByteSize(step * LANE_COUNT), stepCount * LANE_COUNT);
         }
         int tailIndex = laneLength * LANE_COUNT;
         MemorySegment.copy(
@@ -127,6 +131,12 @@ public final class ChunkValues {
      */
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return type.cast(statistics.apply(key, computation));
+    }
+
+    private static void spreadLane(double[] values, int firstIndex, int count, double[] tile, int lane) {
+        for (int i = 0; i < count; i++) {
+            tile[i * LANE_COUNT + lane] = values[firstIndex + i];
+        }
     }
 
     private void copyLane(long firstElement, double[] target, int targetIndex, int count) {

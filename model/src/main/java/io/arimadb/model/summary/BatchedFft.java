@@ -49,7 +49,7 @@ final class BatchedFft {
         }
         cachedTwiddles = new double[Integer.numberOfTrailingZeros(length) / 2][];
         for (int stage = 0; stage < cachedTwiddles.length; stage++) {
-            cachedTwiddles[stage] = tabulateTwiddles(length, 1 << 2 * stage);
+            cachedTwiddles[stage] = tabulateTwiddles(length, 1 << (2 * stage));
         }
     }
 

@@ -1,14 +1,10 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.model.series.ChunkValues;
-import io.arimadb.rpc.proto.ChunkView;
-import java.util.Set;
-import io.arimadb.rpc.proto.ChunkId;
-
 import com.google.common.collect.Lists;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockWriter;
@@ -16,8 +12,10 @@ import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
+import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.CountKeysResponse;
 import io.arimadb.rpc.proto.DropChunksRequest;
@@ -36,6 +34,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.Block;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -158,7 +157,9 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             store.dropChunks(request.getIdsList());
             // Unlike an evicted chunk, a dropped one is not built here again.
             Set<ChunkId> ids = Set.copyOf(request.getIdsList());
-            statistics.removeValues(key -> key instanceof ChunkValues.CacheKey(ChunkView view, _) && ids.contains(view.getId()));
+            statistics.removeValues(key -> key instanceof ChunkValues.CacheKey chunkKey
+                    && chunkKey.chunkId() instanceof ChunkView view
+                    && ids.contains(view.getId()));
             return Acknowledgement.getDefaultInstance();
         });
     }

@@ -1,7 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.rpc.proto.DropChunksRequest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -24,6 +22,7 @@ import io.arimadb.rpc.chunk.SumReduction;
 import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -56,7 +55,7 @@ class PartialSumsTest {
     private final ChunkClient client = new ChunkClient(workers);
     private final List<ChunkStore> stores = new ArrayList<>();
     private final List<MemoryBudget> budgets = new ArrayList<>();
-private final List<RpcServer> servers = new ArrayList<>();
+    private final List<RpcServer> servers = new ArrayList<>();
 
     @BeforeEach
     void startWorkers() {
@@ -73,8 +72,7 @@ private final List<RpcServer> servers = new ArrayList<>();
                 store.addChunk(createView(index).getId(), new Readings(keys, rows, CHUNK_ROW_COUNT));
             }
             budgets.add(new MemoryBudget(1 << 28));
-ChunkService service =
-                    new ChunkService(store, _ -> null, _ -> {}, workers, executor, budgets.getLast());
+            ChunkService service = new ChunkService(store, _ -> null, _ -> {}, workers, executor, budgets.getLast());
             RpcServer server = RpcServer.start("localhost", 0, null, List.of(service));
             closer.register(server::close);
             addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
@@ -144,7 +142,11 @@ ChunkService service =
     }
 
     private void dropChunk(int index) {
-        client.call(0, stub -> stub.dropChunks(DropChunksRequest.newBuilder().addIds(createView(index).getId()).build()));
+        client.call(
+                0,
+                stub -> stub.dropChunks(DropChunksRequest.newBuilder()
+                        .addIds(createView(index).getId())
+                        .build()));
     }
 
     /** Asks all workers, and expects the sums of the first {@code workerCount}. */
