@@ -25,8 +25,8 @@ public final class QueryProcessPool implements AutoCloseable {
     /** One user can occupy two processes, and must not make the next user wait for a JVM to start. */
     private static final int MIN_PROCESS_COUNT = 3;
 
-    /** A new coordinator needs its cores, so for this long it starts a process only when none is free. */
-    private static final Duration SPARE_DELAY = Duration.ofSeconds(10);
+    /** A new coordinator with few cores needs them all, so for this long it starts a process only when none is free. */
+    private static final Duration SPARE_DELAY = Duration.ofSeconds(Runtime.getRuntime().availableProcessors() > 4 ? 0 : 10);
 
     private static final int MAX_PROCESS_COUNT = 16;
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(20);
