@@ -147,7 +147,7 @@ at most 8 ms, also for 40 sessions at once.
 Three of the four misses were in the first scenario of a cluster that had just started. We guessed that the clients' 343 threads
 took the cores, which was wrong: with the clients on other cores, `CURSORS` gave 3.3 s, and 0.43 s when repeated on the same
 cluster. In a recording, the slow search overlapped the new connections and the start of a query process, and the coordinator
-got under 2 of the 8 cores. Limiting concurrent handshakes, and pausing the warm-ups under load, are untried.
+got under 2 of the 8 cores. [user-isolation.md](user-isolation.md) has the causes that were found later, and their fixes.
 
 `SHORT_CHUNKS` had taken 41 s when summaries ran on tiles. On chunks of 200 rows, each of 100,000 chunks reads 1,311 earlier ones.
 Hashing those views took most of the leader's time, which prefix sums removed. The worker's 5e12 products were still unfinished

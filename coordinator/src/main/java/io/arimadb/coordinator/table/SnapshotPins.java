@@ -22,7 +22,7 @@ import java.util.stream.Gatherers;
 /**
  * Keeps the blocks that this coordinator's readers need from garbage collection. Readers of the same tables that become
  * due in the same round share one catalog record, so that a burst of cursors does not delay other users' records in the
- * log (journal/memory-budget.md). Thread-safe.
+ * log (journal/user-isolation.md). Thread-safe.
  */
 final class SnapshotPins implements AutoCloseable {
     /** A shorter read needs no pin, because garbage collection's grace period covers it. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one session's statements queue before they read table rows. Sessions have a thread each, so one user's burst of
- * scans would otherwise delay every thread of other users' work (journal/memory-budget.md).
+ * scans would otherwise delay every thread of other users' work (journal/user-isolation.md).
  */
 final class ScanAdmission {
     private final KeyedSemaphore<UserIdentity> permitsByUser;

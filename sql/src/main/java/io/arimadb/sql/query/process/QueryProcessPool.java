@@ -26,7 +26,8 @@ public final class QueryProcessPool implements AutoCloseable {
     private static final int MIN_PROCESS_COUNT = 3;
 
     /** A new coordinator with few cores needs them all, so for this long it starts a process only when none is free. */
-    private static final Duration SPARE_DELAY = Duration.ofSeconds(Runtime.getRuntime().availableProcessors() > 4 ? 0 : 10);
+    private static final Duration SPARE_DELAY =
+            Duration.ofSeconds(Runtime.getRuntime().availableProcessors() > 4 ? 0 : 10);
 
     private static final int MAX_PROCESS_COUNT = 16;
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(20);
