@@ -67,3 +67,6 @@ Single runs before the last change. The slowest search excludes forced collectio
 | The other 19 | Finish, time out or are refused | At most 0.53 s |
 
 With 400,000 fits stored, a poll took at most 18 ms, and 11 ms with 40 sessions at once.
+
+Beside three such seasonal searches, another user fitted one order on the same 2e7 rows 66 times. Two fits near the start took
+1.8 and 1.4 s, the others under 1 s, and the median was about 0.17 s.
