@@ -80,7 +80,7 @@ final class ChunkPlacement {
                     .mapToLong(chunk -> chunk.storedRowCount)
                     .sum();
             if (2 * unsortedRowCount >= context.getSnapshot().sumStoredRows()) {
-                sortedRanges.sortRanges(context, cluster.getScheduler());
+                sortedRanges.sortRanges(context, cluster.getScheduler(), new EarlyBuilds(cluster, registry, this, context, absent)::startBuilds);
             }
         }
     }

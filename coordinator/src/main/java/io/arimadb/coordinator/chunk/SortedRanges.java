@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.chunk;
 
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -35,14 +38,14 @@ import java.util.function.Predicate;
  * before they are replicated or committed, so the two share one exchange. Thread-safe.
  */
 public final class SortedRanges {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     /** The first batch of a cold worker can take several seconds. */
     private static final Duration STALL_REPORT_DELAY = Duration.ofSeconds(10);
 
     private final Function<TableSnapshot, ListenableFuture<?>> sortStarter;
     private final Map<Long, Sort> sortsByTableId = new ConcurrentHashMap<>();
-    private final Map<Long, IntSupplier> progressByTableId = new ConcurrentHashMap<>();
+    private final Map<Long, RunningSort> runningSortsByTableId = new ConcurrentHashMap<>();
     private final AtomicInteger openSeriesCount = new AtomicInteger();
 
     /**
@@ -62,16 +65,19 @@ public final class SortedRanges {
         }
     }
 
-    /** {@code sortStarter} returns a future that succeeds once the table's sort is added, or will not be. */
+    /** A sort of {@code base} that has not ended. {@code blocks} gives those that exist so far, each with its one replica. */
+public record RunningSort(TableSnapshot base, Supplier<Map<KeyRange, WrittenBlock>> blocks) {}
+
+/** {@code sortStarter} returns a future that succeeds once the table's sort is added, or will not be. */
     public SortedRanges(Function<TableSnapshot, ListenableFuture<?>> sortStarter) {
         this.sortStarter = sortStarter;
     }
 
-    /** Tells searches how many of the table's ranges are sorted, until the result is run. */
-    public Runnable trackProgress(long tableId, IntSupplier sortedCount) {
-        progressByTableId.put(tableId, sortedCount);
-        return () -> progressByTableId.remove(tableId, sortedCount);
-    }
+/** Shows {@code sort} to the searches that wait for it, until the result is run. */
+public Runnable trackProgress(RunningSort sort) {
+ runningSortsByTableId.put(sort.base.id(), sort);
+ return () -> runningSortsByTableId.remove(sort.base.id(), sort);
+}
 
     public void addSort(Sort sort) {
         sortsByTableId.put(sort.base.id(), sort);
@@ -91,14 +97,24 @@ public final class SortedRanges {
         return openSeriesCount.get() > 0;
     }
 
-    /** Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}. */
-    void sortRanges(SeriesContext context, Scheduler scheduler) {
+    /**
+ * Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}.
+ *
+ * @param progressListener receives, at each poll, the sort's base and all its blocks so far
+ */
+void sortRanges(SeriesContext context, Scheduler scheduler, BiConsumer<TableSnapshot, Map<KeyRange, WrittenBlock>> progressListener) {
         long tableId = context.getSnapshot().id();
         waitWhileAdvancing(
                 scheduler,
                 sortStarter.apply(context.getSnapshot()),
                 context,
-                () -> progressByTableId.getOrDefault(tableId, () -> 0).getAsInt());
+                () -> {
+ RunningSort running = runningSortsByTableId.get(tableId);
+ if (running == null) { return 0; }
+ Map<KeyRange, WrittenBlock> blocks = running.blocks.get();
+ progressListener.accept(running.base, blocks);
+ return blocks.size();
+});
         Sort sort = sortsByTableId.get(tableId);
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));

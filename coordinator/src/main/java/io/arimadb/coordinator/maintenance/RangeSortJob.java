@@ -98,9 +98,7 @@ final class RangeSortJob implements Job {
         return blocks;
     }
 
-    int getSortedCount() {
-        return blocksByIndex.size();
-    }
+
 
     long getFetchedByteCount() {
         return fetchedByteCount.sum();

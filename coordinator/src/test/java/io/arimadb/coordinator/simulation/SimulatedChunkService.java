@@ -82,7 +82,8 @@ final class SimulatedChunkService {
         }
         BuildChunksResponse.Builder response = BuildChunksResponse.newBuilder();
         for (PlannedChunk chunk : request.getChunksList()) {
-            response.addFetchedByteCounts(loadChunk(request, chunk).getFetchedByteCount());
+            LoadedChunk loaded = loadChunk(request, chunk);
+response.addFetchedByteCounts(loaded.getFetchedByteCount()).addLoadedChunks(loaded);
         }
         return response.build();
     }

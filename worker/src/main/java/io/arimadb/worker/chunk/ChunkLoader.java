@@ -79,10 +79,8 @@ final class ChunkLoader {
                     "spare chunks need %s bytes, and %s of %s are in use"
                             .formatted(byteCount, store.getUsedBytes(), store.getBudgetBytes()));
         }
-        return BuildChunksResponse.newBuilder()
-                .addAllFetchedByteCounts(
-                        Lists.transform(loadChunks(request, request.getChunksList()), LoadedChunk::getFetchedByteCount))
-                .build();
+        List<LoadedChunk> loaded = loadChunks(request, request.getChunksList());
+return BuildChunksResponse.newBuilder().addAllFetchedByteCounts(Lists.transform(loaded, LoadedChunk::getFetchedByteCount)).addAllLoadedChunks(loaded).build();
     }
 
     /** Builds those of {@code chunks} that are absent. It takes over a build that another request fails to finish. */

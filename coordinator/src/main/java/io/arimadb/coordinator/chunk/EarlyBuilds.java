@@ -1,0 +1,85 @@
+package io.arimadb.coordinator.chunk;
+
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Objects;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.rpc.proto.WrittenBlock;
+import java.util.List;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.coordinator.catalog.CatalogMessages;
+import io.arimadb.storage.KeyRange;
+import java.util.TreeMap;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import org.pcollections.TreePMap;
+import io.arimadb.storage.CommitOrder;
+import java.util.Map;
+import io.arimadb.storage.Tombstones;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import io.arimadb.storage.BlockId;
+
+/**
+ * Has each worker build the chunks of the ranges that it has sorted while a search waits for the other ranges. The builds
+ * fill the time that the worker would wait for its sources, and slow machines then sort fewer ranges. A build that fails is
+ * left to the search. Not thread-safe.
+ */
+final class EarlyBuilds {
+    private final ChunkCluster cluster;
+    private final ChunkRegistry registry;
+    private final ChunkPlacement placement;
+    private final SeriesContext context;
+    private final Map<KeyRange, Chunk> remainingByInterval = new HashMap<>();
+
+    EarlyBuilds(ChunkCluster cluster, ChunkRegistry registry, ChunkPlacement placement, SeriesContext context, List<Chunk> chunks) {
+        this.cluster = cluster;
+        this.registry = registry;
+        this.placement = placement;
+        this.context = context;
+        chunks.forEach(chunk -> remainingByInterval.put(chunk.interval, chunk));
+    }
+
+    /** Each of {@code blocks} has all rows that {@code base} has in its range. Those of earlier calls are skipped. */
+    void startBuilds(TableSnapshot base, Map<KeyRange, WrittenBlock> blocks) {
+        KeyRangeSet changedKeys = context.getSnapshot().getRangesThatDiffer(base);
+        WorkerSet workers = cluster.getWorkers();
+        Map<Integer, Map<Chunk, WrittenBlock>> batches = new TreeMap<>();
+        blocks.forEach((range, block) -> {
+            Chunk chunk = remainingByInterval.remove(range);
+            int workerId = block.getReplicaWorkerIds(0);
+            if (chunk != null && !changedKeys.overlaps(range) && workers.isPreferred(workerId) && claimChunk(chunk, workerId)) {
+                batches.computeIfAbsent(workerId, _ -> new LinkedHashMap<>()).put(chunk, block);
+            }
+        });
+        batches.forEach((workerId, batch) -> startBuild(workers, workerId, batch));
+    }
+
+    /** Returns false if a concurrent search has started the build. */
+    private boolean claimChunk(Chunk chunk, int workerId) {
+        synchronized (registry) {
+            if (Objects.equals(chunk.primaryWorkerId, workerId)) {
+                return false;
+            }
+            chunk.primaryWorkerId = workerId;
+            chunk.replicaIds = List.of(workerId);
+            return true;
+        }
+    }
+
+    private void startBuild(WorkerSet workers, int workerId, Map<Chunk, WrittenBlock> batch) {
+        Map<BlockId, BlockEntry> entries = batch.values().stream()
+                .map(block -> CatalogMessages.toBlockEntry(block, CommitOrder.FIRST))
+                .collect(Collectors.toMap(BlockEntry::id, entry -> entry));
+        BlockLayout layout = new BlockLayout(context.getSnapshot().withManifest(TreePMap.from(entries), Tombstones.EMPTY), _ -> List.of(workerId));
+        ListenableFuture<BuildChunksResponse> call = cluster.client().startCall(workerId, stub -> stub.buildChunks(ChunkBuilds.createRequest(
+                new BlockSources(cluster, layout, ChunkBuilds.getKeys(batch.keySet()), workers),
+                context.getQueueKey(), workerId, List.copyOf(batch.keySet()))));
+        call.addListener(() -> {
+            if (call.state() == Future.State.SUCCESS) {
+                placement.addHolder(context, new ChunkPlacement.Assignment(workers.getStatus(workerId), List.of(), batch.keySet(), null), call.resultNow().getLoadedChunksList());
+            }
+        }, cluster.getScheduler().getExecutor());
+    }
+}
