@@ -165,7 +165,7 @@ final class RangeSortJob implements Job {
         if (attempts.isEmpty() && state.getTimelyWorkerCount() == 0) {
             exclusionNanosByWorker.clear();
             state.postponeAssignment(new ArimadbException(
-                    ErrorCode.DISK_FULL, "no live worker has the disk space for the remaining ranges"));
+                    ErrorCode.DISK_FULL, "the workers that could sort the remaining ranges are busy or lack the disk space"));
         }
         return attempts;
     }

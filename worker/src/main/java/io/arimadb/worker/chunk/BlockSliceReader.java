@@ -1,5 +1,8 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.ArimadbException;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.FairExecutor;
@@ -32,6 +35,9 @@ import java.util.stream.Stream;
 
 /** The sending side of a redistribution: counts and reads key ranges of this worker's blocks. */
 final class BlockSliceReader {
+/** The limit of a message. Only a request that a relay has combined is expected to reach it. */
+private static final int MAX_RESPONSE_BYTES = 64 << 20;
+
     private final Function<BlockId, Block> blockOpener;
     private final FairExecutor executor;
 
@@ -89,9 +95,10 @@ final class BlockSliceReader {
                     slicesByRange
                             .get(i)
                             .add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
-                    byteCounts[i] += output.size() - offset;
-                }
-            }
+                    byteCounts[i] += output.size() - offset; } }
+if (output.size() > MAX_RESPONSE_BYTES) {
+ throw new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "the rows of %d ranges exceed the limit of %d bytes for one response".formatted(ranges.size(), MAX_RESPONSE_BYTES));
+}
         }
         FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
         for (int i = 0; i < ranges.size(); i++) {

@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.Blocking;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -51,7 +53,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final ChunkClient peers;
     private final BlockWriter blockWriter;
     private final BlockSliceReader sliceReader;
-    private final RowFetcher fetcher;
+    private final RelayBatcher relay;
     private final BufferPool buffers;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
@@ -72,9 +74,11 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.peers = new ChunkClient(directory);
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
-        this.fetcher = new RowFetcher(peers);
+        RowFetcher fetcher = new RowFetcher(peers);
         this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
-        RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
+        // Several responses share the buffers, so the lease is left to the garbage collector.
+this.relay = new RelayBatcher(request -> fetcher.fetchRows(request.toBuilder().clearRelayedSources().build(), request.getRelayedSourcesList(), buffers.openLease()));
+RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
         this.loader = new ChunkLoader(
                 store, new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange))::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
@@ -101,10 +105,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             RpcCalls.respondInterruptibly(observer, () -> {
                 FetchRowsResponse response = request.getRelayedSourcesCount() == 0
                         ? sliceReader.fetchRows(request, lease)
-                        : fetcher.fetchRows(
-                                request.toBuilder().clearRelayedSources().build(),
-                                request.getRelayedSourcesList(),
-                                lease);
+                        : Blocking.awaitOrCancel(relay.startFetch(request));
                 reservation.forceResize(response.getSerializedSize());
                 return response;
             });

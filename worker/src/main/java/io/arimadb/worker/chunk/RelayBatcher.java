@@ -1,0 +1,81 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import io.arimadb.rpc.proto.BlockSource;
+import java.util.HashMap;
+import java.util.function.Function;
+import io.arimadb.common.ErrorCode;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+
+/**
+ * Lets a relay fetch once for several readers of its row. One fetch of the same sources runs at a time, and the requests that
+ * arrive meanwhile share the next, so an idle relay adds no delay. See journal/exchange.md. Thread-safe.
+ */
+final class RelayBatcher {
+    private final Function<FetchRowsRequest, FetchRowsResponse> fetcher;
+
+    /** Has an entry while a fetch of that kind runs. */
+    private final Map<Kind, List<Waiter>> waitersByKind = new HashMap<>();
+
+    /** All of a request but its ranges. Readers list the sources in different orders. */
+    private record Kind(FetchRowsRequest template, Set<BlockSource> sources) {}
+
+    private record Waiter(FetchRowsRequest request, CompletableFuture<FetchRowsResponse> response) {}
+
+    /** {@code fetcher} returns the rows of a request's relayed sources, in memory that stays valid. */
+    RelayBatcher(Function<FetchRowsRequest, FetchRowsResponse> fetcher) {
+        this.fetcher = fetcher;
+    }
+
+    /** A failed fetch fails all its requests with a retryable error, and their readers then call the sources directly. */
+    CompletableFuture<FetchRowsResponse> startFetch(FetchRowsRequest request) {
+        Kind kind = new Kind(request.toBuilder().clearRanges().clearRelayedSources().build(), Set.copyOf(request.getRelayedSourcesList()));
+        Waiter waiter = new Waiter(request, new CompletableFuture<>());
+        synchronized (this) {
+            List<Waiter> waiters = waitersByKind.get(kind);
+            if (waiters == null) {
+                waitersByKind.put(kind, new ArrayList<>());
+                Thread.startVirtualThread(() -> runFetches(kind, List.of(waiter)));
+            } else {
+                waiters.add(waiter);
+            }
+        }
+        return waiter.response;
+    }
+
+    private void runFetches(Kind kind, List<Waiter> firstBatch) {
+        for (List<Waiter> batch = firstBatch; !batch.isEmpty(); batch = takeBatch(kind)) {
+            FetchRowsRequest.Builder combined = batch.getFirst().request.toBuilder().clearRanges();
+            batch.forEach(waiter -> combined.addAllRanges(waiter.request.getRangesList()));
+            try {
+                List<ByteString> rows = fetcher.apply(combined.build()).getEncodedRowsList();
+                for (Waiter waiter : batch) {
+                    int rangeCount = waiter.request.getRangesCount();
+                    waiter.response.complete(FetchRowsResponse.newBuilder().addAllEncodedRows(rows.subList(0, rangeCount)).build());
+                    rows = rows.subList(rangeCount, rows.size());
+                }
+            } catch (RuntimeException e) {
+                // The combined response may have been too large.
+                ArimadbException failure = new ArimadbException(ErrorCode.UNAVAILABLE, "a relay cannot fetch rows: " + e.getMessage(), e);
+                batch.forEach(waiter -> waiter.response.completeExceptionally(failure));
+            }
+        }
+    }
+
+    private synchronized List<Waiter> takeBatch(Kind kind) {
+        List<Waiter> batch = requireNonNull(waitersByKind.remove(kind));
+        batch.removeIf(waiter -> waiter.response.isCancelled());
+        if (!batch.isEmpty()) {
+            waitersByKind.put(kind, new ArrayList<>());
+        }
+        return batch;
+    }
+}
