@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.chunk;
 
+import java.util.Set;
+
 import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.Objects;
@@ -78,7 +80,7 @@ final class EarlyBuilds {
                 context.getQueueKey(), workerId, List.copyOf(batch.keySet()))));
         call.addListener(() -> {
             if (call.state() == Future.State.SUCCESS) {
-                placement.addHolder(context, new ChunkPlacement.Assignment(workers.getStatus(workerId), List.of(), batch.keySet(), null), call.resultNow().getLoadedChunksList());
+                placement.addHolder(context, new ChunkPlacement.Assignment(workers.getStatus(workerId), List.of(), batch.keySet(), Set.of(), null), call.resultNow().getLoadedChunksList());
             }
         }, cluster.getScheduler().getExecutor());
     }

@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.storage.BlockId;
+import java.util.ArrayList;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Futures;
@@ -94,9 +97,19 @@ public final class PlanCache {
 
     private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
-        List<BlockSources.Selection> selections = new BlockSources(
-                        cluster,
-                        BlockLayout.of(snapshot, cluster.catalog().getLocalState()),
+        long[] rowCounts = new long[intervals.size()];
+List<BlockId> countedIds = new ArrayList<>();
+// The manifest has the count of a clustered block without later deletions.
+for (BlockEntry block : snapshot.getBlocks()) {
+ int index = KeyRange.findStartIndex(intervals, block.keyRange());
+ if (index < intervals.size() && intervals.get(index).encloses(block.keyRange())
+     && !snapshot.tombstones().deletesAny(block.keyRange(), block.commitOrder())) {
+   rowCounts[index] += block.rowCount();
+   countedIds.add(block.id());
+ }
+}
+TableSnapshot uncounted = snapshot.withManifest(snapshot.blocksById().minusAll(countedIds), snapshot.tombstones());
+List<BlockSources.Selection> selections = new BlockSources(cluster, BlockLayout.of(uncounted, cluster.catalog().getLocalState()),
                         new KeyRangeSet(intervals),
                         cluster.getWorkers())
                 .splitBetweenReplicas();
@@ -120,7 +133,6 @@ public final class PlanCache {
                             hedgeDelay,
                             stub -> stub.withDeadlineAfter(timeout).countKeys(request));
         });
-        long[] rowCounts = new long[intervals.size()];
         for (CountKeysResponse response : responses) {
             for (int i = 0; i < rowCounts.length; i++) {
                 rowCounts[i] += response.getRowCounts(i);

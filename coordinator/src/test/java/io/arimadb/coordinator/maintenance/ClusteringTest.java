@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.coordinator.layout.PlanCache;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -267,7 +269,18 @@ class ClusteringTest extends MaintenanceTestBase {
                         .isGreaterThanOrEqualTo(CHUNK_ROWS / 2));
     }
 
-    private long beginCompaction() {
+    @Test
+void clusteredTableIsPlannedWithoutItsWorkers() throws IOException {
+ startCluster(1, 1, CHUNK_ROWS);
+ insertShuffledKeys();
+ compactor.compactTable(getTable());
+ cluster.stopWorker(1);
+
+ assertThat(new PlanCache(context.getChunkCluster(), cluster.budget).getPlan(getTable(), "test", CHUNK_ROWS))
+   .filteredOn(interval -> interval.rowCount() > 0).hasSize(16).allMatch(interval -> interval.rowCount() == CHUNK_ROWS);
+}
+
+private long beginCompaction() {
         return LoggedTransactions.begin(
                 cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
     }
