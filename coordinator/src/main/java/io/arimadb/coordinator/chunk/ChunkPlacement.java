@@ -80,7 +80,10 @@ final class ChunkPlacement {
                     .mapToLong(chunk -> chunk.storedRowCount)
                     .sum();
             if (2 * unsortedRowCount >= context.getSnapshot().sumStoredRows()) {
-                sortedRanges.sortRanges(context, cluster.getScheduler(), new EarlyBuilds(cluster, registry, this, context, absent)::startBuilds);
+                sortedRanges.sortRanges(
+                        context,
+                        cluster.getScheduler(),
+                        new EarlyBuilds(cluster, registry, this, context, absent)::startBuilds);
             }
         }
     }

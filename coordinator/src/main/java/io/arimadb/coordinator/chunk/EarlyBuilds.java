@@ -1,27 +1,26 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.Set;
-
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Objects;
-import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.rpc.proto.WrittenBlock;
-import java.util.List;
 import com.google.common.util.concurrent.ListenableFuture;
-import io.arimadb.coordinator.catalog.CatalogMessages;
-import io.arimadb.storage.KeyRange;
-import java.util.TreeMap;
 import io.arimadb.coordinator.catalog.BlockEntry;
-import io.arimadb.rpc.proto.BuildChunksResponse;
-import org.pcollections.TreePMap;
-import io.arimadb.storage.CommitOrder;
-import java.util.Map;
-import io.arimadb.storage.Tombstones;
+import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstones;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import io.arimadb.storage.BlockId;
+import org.pcollections.TreePMap;
 
 /**
  * Has each worker build the chunks of the ranges that it has sorted while a search waits for the other ranges. The builds
@@ -35,7 +34,12 @@ final class EarlyBuilds {
     private final SeriesContext context;
     private final Map<KeyRange, Chunk> remainingByInterval = new HashMap<>();
 
-    EarlyBuilds(ChunkCluster cluster, ChunkRegistry registry, ChunkPlacement placement, SeriesContext context, List<Chunk> chunks) {
+    EarlyBuilds(
+            ChunkCluster cluster,
+            ChunkRegistry registry,
+            ChunkPlacement placement,
+            SeriesContext context,
+            List<Chunk> chunks) {
         this.cluster = cluster;
         this.registry = registry;
         this.placement = placement;
@@ -51,7 +55,10 @@ final class EarlyBuilds {
         blocks.forEach((range, block) -> {
             Chunk chunk = remainingByInterval.remove(range);
             int workerId = block.getReplicaWorkerIds(0);
-            if (chunk != null && !changedKeys.overlaps(range) && workers.isPreferred(workerId) && claimChunk(chunk, workerId)) {
+            if (chunk != null
+                    && !changedKeys.overlaps(range)
+                    && workers.isPreferred(workerId)
+                    && claimChunk(chunk, workerId)) {
                 batches.computeIfAbsent(workerId, _ -> new LinkedHashMap<>()).put(chunk, block);
             }
         });
@@ -74,14 +81,26 @@ final class EarlyBuilds {
         Map<BlockId, BlockEntry> entries = batch.values().stream()
                 .map(block -> CatalogMessages.toBlockEntry(block, CommitOrder.FIRST))
                 .collect(Collectors.toMap(BlockEntry::id, entry -> entry));
-        BlockLayout layout = new BlockLayout(context.getSnapshot().withManifest(TreePMap.from(entries), Tombstones.EMPTY), _ -> List.of(workerId));
-        ListenableFuture<BuildChunksResponse> call = cluster.client().startCall(workerId, stub -> stub.buildChunks(ChunkBuilds.createRequest(
-                new BlockSources(cluster, layout, ChunkBuilds.getKeys(batch.keySet()), workers),
-                context.getQueueKey(), workerId, List.copyOf(batch.keySet()))));
-        call.addListener(() -> {
-            if (call.state() == Future.State.SUCCESS) {
-                placement.addHolder(context, new ChunkPlacement.Assignment(workers.getStatus(workerId), List.of(), batch.keySet(), Set.of(), null), call.resultNow().getLoadedChunksList());
-            }
-        }, cluster.getScheduler().getExecutor());
+        BlockLayout layout = new BlockLayout(
+                context.getSnapshot().withManifest(TreePMap.from(entries), Tombstones.EMPTY), _ -> List.of(workerId));
+        ListenableFuture<BuildChunksResponse> call = cluster.client()
+                .startCall(
+                        workerId,
+                        stub -> stub.buildChunks(ChunkBuilds.createRequest(
+                                new BlockSources(cluster, layout, ChunkBuilds.getKeys(batch.keySet()), workers),
+                                context.getQueueKey(),
+                                workerId,
+                                List.copyOf(batch.keySet()))));
+        call.addListener(
+                () -> {
+                    if (call.state() == Future.State.SUCCESS) {
+                        placement.addHolder(
+                                context,
+                                new ChunkPlacement.Assignment(
+                                        workers.getStatus(workerId), List.of(), batch.keySet(), Set.of(), null),
+                                call.resultNow().getLoadedChunksList());
+                    }
+                },
+                cluster.getScheduler().getExecutor());
     }
 }

@@ -1,8 +1,5 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -29,9 +26,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Where clustering and searches meet. A search on unsorted rows starts the table's clustering, and reads the sorted blocks
@@ -66,18 +65,18 @@ public final class SortedRanges {
     }
 
     /** A sort of {@code base} that has not ended. {@code blocks} gives those that exist so far, each with its one replica. */
-public record RunningSort(TableSnapshot base, Supplier<Map<KeyRange, WrittenBlock>> blocks) {}
+    public record RunningSort(TableSnapshot base, Supplier<Map<KeyRange, WrittenBlock>> blocks) {}
 
-/** {@code sortStarter} returns a future that succeeds once the table's sort is added, or will not be. */
+    /** {@code sortStarter} returns a future that succeeds once the table's sort is added, or will not be. */
     public SortedRanges(Function<TableSnapshot, ListenableFuture<?>> sortStarter) {
         this.sortStarter = sortStarter;
     }
 
-/** Shows {@code sort} to the searches that wait for it, until the result is run. */
-public Runnable trackProgress(RunningSort sort) {
- runningSortsByTableId.put(sort.base.id(), sort);
- return () -> runningSortsByTableId.remove(sort.base.id(), sort);
-}
+    /** Shows {@code sort} to the searches that wait for it, until the result is run. */
+    public Runnable trackProgress(RunningSort sort) {
+        runningSortsByTableId.put(sort.base.id(), sort);
+        return () -> runningSortsByTableId.remove(sort.base.id(), sort);
+    }
 
     public void addSort(Sort sort) {
         sortsByTableId.put(sort.base.id(), sort);
@@ -98,23 +97,24 @@ public Runnable trackProgress(RunningSort sort) {
     }
 
     /**
- * Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}.
- *
- * @param progressListener receives, at each poll, the sort's base and all its blocks so far
- */
-void sortRanges(SeriesContext context, Scheduler scheduler, BiConsumer<TableSnapshot, Map<KeyRange, WrittenBlock>> progressListener) {
+     * Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}.
+     *
+     * @param progressListener receives, at each poll, the sort's base and all its blocks so far
+     */
+    void sortRanges(
+            SeriesContext context,
+            Scheduler scheduler,
+            BiConsumer<TableSnapshot, Map<KeyRange, WrittenBlock>> progressListener) {
         long tableId = context.getSnapshot().id();
-        waitWhileAdvancing(
-                scheduler,
-                sortStarter.apply(context.getSnapshot()),
-                context,
-                () -> {
- RunningSort running = runningSortsByTableId.get(tableId);
- if (running == null) { return 0; }
- Map<KeyRange, WrittenBlock> blocks = running.blocks.get();
- progressListener.accept(running.base, blocks);
- return blocks.size();
-});
+        waitWhileAdvancing(scheduler, sortStarter.apply(context.getSnapshot()), context, () -> {
+            RunningSort running = runningSortsByTableId.get(tableId);
+            if (running == null) {
+                return 0;
+            }
+            Map<KeyRange, WrittenBlock> blocks = running.blocks.get();
+            progressListener.accept(running.base, blocks);
+            return blocks.size();
+        });
         Sort sort = sortsByTableId.get(tableId);
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));

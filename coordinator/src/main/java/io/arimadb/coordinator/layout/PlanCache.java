@@ -1,8 +1,5 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.storage.BlockId;
-import java.util.ArrayList;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.Futures;
@@ -21,9 +18,11 @@ import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.CountKeysResponse;
 import io.arimadb.rpc.proto.KeyGrid;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -98,18 +97,22 @@ public final class PlanCache {
     private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {
         List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
         long[] rowCounts = new long[intervals.size()];
-List<BlockId> countedIds = new ArrayList<>();
-// The manifest has the count of a clustered block without later deletions.
-for (BlockEntry block : snapshot.getBlocks()) {
- int index = KeyRange.findStartIndex(intervals, block.keyRange());
- if (index < intervals.size() && intervals.get(index).encloses(block.keyRange())
-     && !snapshot.tombstones().deletesAny(block.keyRange(), block.commitOrder())) {
-   rowCounts[index] += block.rowCount();
-   countedIds.add(block.id());
- }
-}
-TableSnapshot uncounted = snapshot.withManifest(snapshot.blocksById().minusAll(countedIds), snapshot.tombstones());
-List<BlockSources.Selection> selections = new BlockSources(cluster, BlockLayout.of(uncounted, cluster.catalog().getLocalState()),
+        List<BlockId> countedIds = new ArrayList<>();
+        // The manifest has the count of a clustered block without later deletions.
+        for (BlockEntry block : snapshot.getBlocks()) {
+            int index = KeyRange.findStartIndex(intervals, block.keyRange());
+            if (index < intervals.size()
+                    && intervals.get(index).encloses(block.keyRange())
+                    && !snapshot.tombstones().deletesAny(block.keyRange(), block.commitOrder())) {
+                rowCounts[index] += block.rowCount();
+                countedIds.add(block.id());
+            }
+        }
+        TableSnapshot uncounted =
+                snapshot.withManifest(snapshot.blocksById().minusAll(countedIds), snapshot.tombstones());
+        List<BlockSources.Selection> selections = new BlockSources(
+                        cluster,
+                        BlockLayout.of(uncounted, cluster.catalog().getLocalState()),
                         new KeyRangeSet(intervals),
                         cluster.getWorkers())
                 .splitBetweenReplicas();

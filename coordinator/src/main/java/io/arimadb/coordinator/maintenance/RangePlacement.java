@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Chooses the worker that sorts each range, which becomes the first replica of its block. A placed range stays where it
@@ -113,7 +115,11 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
         double share =
                 (double) allRanges.stream().mapToLong(TableRange::rowCount).sum() / workers.size();
         // Tables start at different workers, or those with few ranges would all be on the first ones.
-        List<Integer> workerIds = new ArrayList<>(rowCounts.keySet());
+        List<Integer> workerIds = Stream.concat(placement.listWorkersByGroup().stream(), workers.stream())
+                .map(WorkerStatus::id)
+                .filter(rowCounts::containsKey)
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
         Collections.rotate(workerIds, Hashing.consistentHash(table.id(), workerIds.size()));
         workerIds.sort(Comparator.comparing(rowCounts::get));
         double missingRowCount = 0;

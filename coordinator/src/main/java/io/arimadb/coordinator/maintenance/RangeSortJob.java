@@ -98,8 +98,6 @@ final class RangeSortJob implements Job {
         return blocks;
     }
 
-
-
     long getFetchedByteCount() {
         return fetchedByteCount.sum();
     }
@@ -165,7 +163,8 @@ final class RangeSortJob implements Job {
         if (attempts.isEmpty() && state.getTimelyWorkerCount() == 0) {
             exclusionNanosByWorker.clear();
             state.postponeAssignment(new ArimadbException(
-                    ErrorCode.DISK_FULL, "the workers that could sort the remaining ranges are busy or lack the disk space"));
+                    ErrorCode.DISK_FULL,
+                    "the workers that could sort the remaining ranges are busy or lack the disk space"));
         }
         return attempts;
     }

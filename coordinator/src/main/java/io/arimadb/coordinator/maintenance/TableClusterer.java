@@ -100,7 +100,8 @@ record TableClusterer(
         RangePlacement targets = createPlacement(table, context.listWritableWorkers())
                 .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
         RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignRanges(table, planner));
-        Runnable untrackAction = sortedRanges.trackProgress(new SortedRanges.RunningSort(table, () -> listSharedBlocks(job)));
+        Runnable untrackAction =
+                sortedRanges.trackProgress(new SortedRanges.RunningSort(table, () -> listSharedBlocks(job)));
         Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
         try {
             context.getScheduler().runJob(job, RETRY_POLICY);
@@ -138,19 +139,19 @@ record TableClusterer(
     }
 
     /** A range that was clustered already is built as cheaply from its base block. */
-private static Map<KeyRange, WrittenBlock> listSharedBlocks(RangeSortJob job) {
-Map<KeyRange, WrittenBlock> blocks = new LinkedHashMap<>();
-job.getSortedBlocks().forEach((range, block) -> {
-if (range.isUnsorted()) {
-blocks.put(range.keys(), block);
-}
-});
-return blocks;
-}
+    private static Map<KeyRange, WrittenBlock> listSharedBlocks(RangeSortJob job) {
+        Map<KeyRange, WrittenBlock> blocks = new LinkedHashMap<>();
+        job.getSortedBlocks().forEach((range, block) -> {
+            if (range.isUnsorted()) {
+                blocks.put(range.keys(), block);
+            }
+        });
+        return blocks;
+    }
 
-private void shareSort(TableSnapshot table, RangeSortJob job, List<KeyRange> emptyRanges) {
-Map<KeyRange, WrittenBlock> blocks = listSharedBlocks(job);
-if (!blocks.isEmpty()) {
+    private void shareSort(TableSnapshot table, RangeSortJob job, List<KeyRange> emptyRanges) {
+        Map<KeyRange, WrittenBlock> blocks = listSharedBlocks(job);
+        if (!blocks.isEmpty()) {
             SortedRanges.Sort sort =
                     new SortedRanges.Sort(table, blocks, emptyRanges, new AtomicLong(job.getFetchedByteCount()));
             sortedRanges.addSort(sort);

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -26,12 +27,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Chooses the replicas of new blocks. The workers, in order of id, form disjoint groups of {@code replication_factor},
+ * Chooses the replicas of new blocks. The workers, in a fixed pseudorandom order, form disjoint groups of {@code replication_factor},
  * and a block stays in one group, so few combinations of lost machines lose data. The last group also takes the workers
  * that are left over. See journal/placement.md. Thread-safe.
  */
 public final class BlockPlacement {
     private static final int SPARE_COUNT = 4;
+
+    /** A cluster of up to this many workers keeps the order of their ids. */
+    private static final int UNSHUFFLED_COUNT = 9;
+
     private static final long LOW_DISK_BYTES = 64 << 20;
     private static final int MAX_CURSOR_COUNT = 10_000;
 
@@ -75,11 +80,25 @@ public final class BlockPlacement {
         return membership.getStatus(workerId).filter(this::isPreferred).isPresent();
     }
 
+    /**
+     * Returns the workers that are not draining, with the members of each group adjacent. Machines that start together get
+     * their ids in order of speed, so groups of consecutive ids would leave some blocks without a fast replica. Each step of
+     * the shuffle depends only on the earlier workers, so an added worker changes one group besides the last.
+     */
+    public List<WorkerStatus> listWorkersByGroup() {
+        List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
+        workers.removeIf(WorkerStatus::draining);
+        for (int index = UNSHUFFLED_COUNT; index < workers.size(); index++) {
+            Collections.swap(
+                    workers, index, new SplittableRandom(workers.get(index).id()).nextInt(index + 1));
+        }
+        return workers;
+    }
+
     private BlockTarget createTarget(
             BlockId id, List<Integer> firstIds, int groupingIndex, Predicate<Integer> hasRoom, LongSupplier cursor) {
         int replicaCount = catalog.getLocalState().getReplicationFactor();
-        List<WorkerStatus> workers = new ArrayList<>(membership.getWorkers());
-        workers.removeIf(WorkerStatus::draining);
+        List<WorkerStatus> workers = listWorkersByGroup();
         long liveCount = workers.stream().filter(WorkerStatus::live).count();
         if (liveCount < replicaCount) {
             throw new ArimadbException(

@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import io.arimadb.coordinator.layout.PlanCache;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,7 @@ import io.arimadb.coordinator.chunk.BlockLayout;
 import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.block.BlockMessages;
@@ -270,17 +269,19 @@ class ClusteringTest extends MaintenanceTestBase {
     }
 
     @Test
-void clusteredTableIsPlannedWithoutItsWorkers() throws IOException {
- startCluster(1, 1, CHUNK_ROWS);
- insertShuffledKeys();
- compactor.compactTable(getTable());
- cluster.stopWorker(1);
+    void clusteredTableIsPlannedWithoutItsWorkers() throws IOException {
+        startCluster(1, 1, CHUNK_ROWS);
+        insertShuffledKeys();
+        compactor.compactTable(getTable());
+        cluster.stopWorker(1);
 
- assertThat(new PlanCache(context.getChunkCluster(), cluster.budget).getPlan(getTable(), "test", CHUNK_ROWS))
-   .filteredOn(interval -> interval.rowCount() > 0).hasSize(16).allMatch(interval -> interval.rowCount() == CHUNK_ROWS);
-}
+        assertThat(new PlanCache(context.getChunkCluster(), cluster.budget).getPlan(getTable(), "test", CHUNK_ROWS))
+                .filteredOn(interval -> interval.rowCount() > 0)
+                .hasSize(16)
+                .allMatch(interval -> interval.rowCount() == CHUNK_ROWS);
+    }
 
-private long beginCompaction() {
+    private long beginCompaction() {
         return LoggedTransactions.begin(
                 cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
     }

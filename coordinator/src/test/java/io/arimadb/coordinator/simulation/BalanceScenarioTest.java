@@ -2,7 +2,10 @@ package io.arimadb.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
+import io.arimadb.coordinator.table.BlockPlacement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -34,8 +37,13 @@ class BalanceScenarioTest {
     @Test
     void fastWorkersTakeChunksFromSlowOnesAndThenKeepThem() {
         loadTable();
+        List<Integer> idsByGroup = Lists.transform(
+                new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler()).listWorkersByGroup(),
+                WorkerStatus::id);
         for (SimulatedWorker worker : cluster.workers) {
-            worker.passNanosPerChunk = (long) (PASS_NANOS_PER_CHUNK * (worker.id % 3 == 0 ? 2.3 : 1));
+            // One worker of each replica group is slow.
+            worker.passNanosPerChunk =
+                    (long) (PASS_NANOS_PER_CHUNK * (idsByGroup.indexOf(worker.id) % 3 == 2 ? 2.3 : 1));
         }
         double equalShareSeconds = SimulatedSearch.PASS_COUNT * CHUNKS_PER_WORKER * 2.3 * PASS_NANOS_PER_CHUNK / 1e9;
         measureSearches(11);
@@ -51,7 +59,8 @@ class BalanceScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void faultOfOneWorkerAddsLittleToAWarmSearch(boolean hasSecondCopies) {
-        cluster.workers.forEach(worker -> worker.chunks.refusesSpareChunks = !hasSecondCopies);
+        cluster.workers.forEach(
+                worker -> worker.chunks.spareCapacity = hasSecondCopies ? Integer.MAX_VALUE : CHUNKS_PER_WORKER);
         loadTable();
         double limitSeconds = measureSearches(10) + (hasSecondCopies ? 0.3 : 0.5);
 

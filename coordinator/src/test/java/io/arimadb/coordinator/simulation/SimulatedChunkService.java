@@ -43,8 +43,8 @@ final class SimulatedChunkService {
     private final SimulatedExchange exchange;
     /** The most chunks that the worker's memory holds between requests. */
     int chunkCapacity = Integer.MAX_VALUE;
-    /** As when other series fill the memory, which a pass may evict and a spare chunk may not. */
-    boolean refusesSpareChunks;
+    /** Other series fill the memory beyond this many chunks. A pass may evict them, and a spare chunk may not. */
+    int spareCapacity = Integer.MAX_VALUE;
 
     long builtChunkCount;
 
@@ -77,13 +77,13 @@ final class SimulatedChunkService {
     }
 
     BuildChunksResponse buildSpareChunks(BuildChunksRequest request) {
-        if (refusesSpareChunks || request.getChunksCount() > chunkCapacity - chunksById.size()) {
+        if (request.getChunksCount() > Math.min(spareCapacity, chunkCapacity) - chunksById.size()) {
             throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "no memory for spare chunks");
         }
         BuildChunksResponse.Builder response = BuildChunksResponse.newBuilder();
         for (PlannedChunk chunk : request.getChunksList()) {
             LoadedChunk loaded = loadChunk(request, chunk);
-response.addFetchedByteCounts(loaded.getFetchedByteCount()).addLoadedChunks(loaded);
+            response.addFetchedByteCounts(loaded.getFetchedByteCount()).addLoadedChunks(loaded);
         }
         return response.build();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.membership.Membership;
@@ -14,6 +15,7 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,9 +43,12 @@ class BlockPlacementTest {
 
     @Test
     void liveWorkersShareTheBlocksOfDeadGroupsEqually() {
-        assertThat(countReplicas(placeBlocks(60, workerId -> workerId > 45)).entrySet())
+        List<Integer> liveIds = listIdsByGroup(60).subList(45, 60);
+
+        assertThat(countReplicas(placeBlocks(60, liveIds::contains)).entrySet())
                 .hasSize(15)
-                .allMatch(entry -> entry.getElement() > 45 && entry.getCount() == 4 * 3 * BLOCKS_PER_WORKER);
+                .allMatch(
+                        entry -> liveIds.contains(entry.getElement()) && entry.getCount() == 4 * 3 * BLOCKS_PER_WORKER);
     }
 
     @Test
@@ -63,6 +68,25 @@ class BlockPlacementTest {
             assertThat(workerIds).hasSize(9);
         }
         assertThat(replicaSets).hasSize(4 * 33);
+    }
+
+    @Test
+    void lastWorkersToRegisterDoNotFormAGroup() {
+        assertThat(placeBlocks(100, _ -> true)).noneMatch(replicas -> Collections.min(replicas) > 85);
+    }
+
+    @Property(seed = "1", tries = 30)
+    void addedWorkerDisplacesAtMostOneOther(@ForAll @IntRange(min = 3, max = 120) int workerCount) {
+        List<Integer> before = listIdsByGroup(workerCount);
+        List<Integer> after = listIdsByGroup(workerCount + 1);
+
+        assertThat(IntStream.range(0, workerCount)
+                        .filter(index -> !before.get(index).equals(after.get(index))))
+                .hasSizeLessThan(2);
+    }
+
+    private static List<Integer> listIdsByGroup(int workerCount) {
+        return Lists.transform(createPlacement(workerCount, _ -> true).listWorkersByGroup(), WorkerStatus::id);
     }
 
     private static Multiset<Integer> countReplicas(List<List<Integer>> replicaLists) {

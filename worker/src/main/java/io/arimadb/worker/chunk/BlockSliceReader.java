@@ -1,10 +1,9 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.common.ErrorCode;
-import io.arimadb.common.ArimadbException;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -35,8 +34,8 @@ import java.util.stream.Stream;
 
 /** The sending side of a redistribution: counts and reads key ranges of this worker's blocks. */
 final class BlockSliceReader {
-/** The limit of a message. Only a request that a relay has combined is expected to reach it. */
-private static final int MAX_RESPONSE_BYTES = 64 << 20;
+    /** The limit of a message. Only a request that a relay has combined is expected to reach it. */
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
     private final Function<BlockId, Block> blockOpener;
     private final FairExecutor executor;
@@ -95,10 +94,15 @@ private static final int MAX_RESPONSE_BYTES = 64 << 20;
                     slicesByRange
                             .get(i)
                             .add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
-                    byteCounts[i] += output.size() - offset; } }
-if (output.size() > MAX_RESPONSE_BYTES) {
- throw new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "the rows of %d ranges exceed the limit of %d bytes for one response".formatted(ranges.size(), MAX_RESPONSE_BYTES));
-}
+                    byteCounts[i] += output.size() - offset;
+                }
+            }
+            if (output.size() > MAX_RESPONSE_BYTES) {
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the rows of %d ranges exceed the limit of %d bytes for one response"
+                                .formatted(ranges.size(), MAX_RESPONSE_BYTES));
+            }
         }
         FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
         for (int i = 0; i < ranges.size(); i++) {

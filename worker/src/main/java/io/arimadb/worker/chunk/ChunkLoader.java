@@ -80,7 +80,10 @@ final class ChunkLoader {
                             .formatted(byteCount, store.getUsedBytes(), store.getBudgetBytes()));
         }
         List<LoadedChunk> loaded = loadChunks(request, request.getChunksList());
-return BuildChunksResponse.newBuilder().addAllFetchedByteCounts(Lists.transform(loaded, LoadedChunk::getFetchedByteCount)).addAllLoadedChunks(loaded).build();
+        return BuildChunksResponse.newBuilder()
+                .addAllFetchedByteCounts(Lists.transform(loaded, LoadedChunk::getFetchedByteCount))
+                .addAllLoadedChunks(loaded)
+                .build();
     }
 
     /** Builds those of {@code chunks} that are absent. It takes over a build that another request fails to finish. */

@@ -1,8 +1,7 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.common.Blocking;
-
 import com.google.common.collect.Lists;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -77,8 +76,11 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         RowFetcher fetcher = new RowFetcher(peers);
         this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
         // Several responses share the buffers, so the lease is left to the garbage collector.
-this.relay = new RelayBatcher(request -> fetcher.fetchRows(request.toBuilder().clearRelayedSources().build(), request.getRelayedSourcesList(), buffers.openLease()));
-RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
+        this.relay = new RelayBatcher(request -> fetcher.fetchRows(
+                request.toBuilder().clearRelayedSources().build(),
+                request.getRelayedSourcesList(),
+                buffers.openLease()));
+        RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
         this.loader = new ChunkLoader(
                 store, new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange))::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);

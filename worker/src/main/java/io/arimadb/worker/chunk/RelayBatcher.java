@@ -1,19 +1,20 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.rpc.proto.FetchRowsRequest;
-import io.arimadb.rpc.proto.FetchRowsResponse;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import io.arimadb.rpc.proto.BlockSource;
-import java.util.HashMap;
-import java.util.function.Function;
-import io.arimadb.common.ErrorCode;
+
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
-import java.util.concurrent.CompletableFuture;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Lets a relay fetch once for several readers of its row. One fetch of the same sources runs at a time, and the requests that
@@ -37,7 +38,9 @@ final class RelayBatcher {
 
     /** A failed fetch fails all its requests with a retryable error, and their readers then call the sources directly. */
     CompletableFuture<FetchRowsResponse> startFetch(FetchRowsRequest request) {
-        Kind kind = new Kind(request.toBuilder().clearRanges().clearRelayedSources().build(), Set.copyOf(request.getRelayedSourcesList()));
+        Kind kind = new Kind(
+                request.toBuilder().clearRanges().clearRelayedSources().build(),
+                Set.copyOf(request.getRelayedSourcesList()));
         Waiter waiter = new Waiter(request, new CompletableFuture<>());
         synchronized (this) {
             List<Waiter> waiters = waitersByKind.get(kind);
@@ -53,18 +56,22 @@ final class RelayBatcher {
 
     private void runFetches(Kind kind, List<Waiter> firstBatch) {
         for (List<Waiter> batch = firstBatch; !batch.isEmpty(); batch = takeBatch(kind)) {
-            FetchRowsRequest.Builder combined = batch.getFirst().request.toBuilder().clearRanges();
+            FetchRowsRequest.Builder combined =
+                    batch.getFirst().request.toBuilder().clearRanges();
             batch.forEach(waiter -> combined.addAllRanges(waiter.request.getRangesList()));
             try {
                 List<ByteString> rows = fetcher.apply(combined.build()).getEncodedRowsList();
                 for (Waiter waiter : batch) {
                     int rangeCount = waiter.request.getRangesCount();
-                    waiter.response.complete(FetchRowsResponse.newBuilder().addAllEncodedRows(rows.subList(0, rangeCount)).build());
+                    waiter.response.complete(FetchRowsResponse.newBuilder()
+                            .addAllEncodedRows(rows.subList(0, rangeCount))
+                            .build());
                     rows = rows.subList(rangeCount, rows.size());
                 }
             } catch (RuntimeException e) {
                 // The combined response may have been too large.
-                ArimadbException failure = new ArimadbException(ErrorCode.UNAVAILABLE, "a relay cannot fetch rows: " + e.getMessage(), e);
+                ArimadbException failure =
+                        new ArimadbException(ErrorCode.UNAVAILABLE, "a relay cannot fetch rows: " + e.getMessage(), e);
                 batch.forEach(waiter -> waiter.response.completeExceptionally(failure));
             }
         }

@@ -1,19 +1,20 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.rpc.proto.FetchRowsRequest;
-import io.arimadb.rpc.proto.KeyRangeMessage;
-import org.junit.jupiter.api.Test;
-import io.arimadb.rpc.proto.FetchRowsResponse;
-import com.google.common.collect.Lists;
-import io.arimadb.common.Blocking;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.arimadb.common.ErrorCode;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import io.arimadb.rpc.proto.KeyRangeMessage;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class RelayBatcherTest {
     private final CompletableFuture<Boolean> sourceReady = new CompletableFuture<>();
@@ -28,17 +29,24 @@ class RelayBatcherTest {
 
     @Test
     void requestsThatArriveDuringAFetchShareTheNext() {
-        List<FetchRowsRequest> requests = IntStream.range(0, 32).mapToObj(reader -> createRequest(reader, 1)).toList();
-        List<CompletableFuture<FetchRowsResponse>> responses = requests.stream().map(relay::startFetch).toList();
+        List<FetchRowsRequest> requests = IntStream.range(0, 32)
+                .mapToObj(reader -> createRequest(reader, 1))
+                .toList();
+        List<CompletableFuture<FetchRowsResponse>> responses =
+                requests.stream().map(relay::startFetch).toList();
         sourceReady.complete(true);
 
-        assertThat(responses).map(CompletableFuture::join).isEqualTo(Lists.transform(requests, RelayBatcherTest::createResponse));
+        assertThat(responses)
+                .map(CompletableFuture::join)
+                .isEqualTo(Lists.transform(requests, RelayBatcherTest::createResponse));
         assertThat(fetchedRangeCounts).containsExactly(2, 62);
     }
 
     @Test
     void requestsForOtherColumnsAreNotCombined() {
-        List<CompletableFuture<FetchRowsResponse>> responses = IntStream.range(0, 3).mapToObj(column -> relay.startFetch(createRequest(0, column))).toList();
+        List<CompletableFuture<FetchRowsResponse>> responses = IntStream.range(0, 3)
+                .mapToObj(column -> relay.startFetch(createRequest(0, column)))
+                .toList();
         sourceReady.complete(true);
         responses.forEach(CompletableFuture::join);
 
@@ -47,11 +55,16 @@ class RelayBatcherTest {
 
     @Test
     void failureSendsEachReaderToTheSources() {
-        List<CompletableFuture<FetchRowsResponse>> responses = IntStream.range(0, 3).mapToObj(reader -> relay.startFetch(createRequest(reader, 1))).toList();
+        List<CompletableFuture<FetchRowsResponse>> responses = IntStream.range(0, 3)
+                .mapToObj(reader -> relay.startFetch(createRequest(reader, 1)))
+                .toList();
         sourceReady.complete(false);
 
-        assertThat(responses).allSatisfy(response -> assertThatThrownBy(() -> Blocking.await(response))
-            .isInstanceOfSatisfying(ArimadbException.class, e -> assertThat(e.isRetryable()).isTrue()));
+        assertThat(responses)
+                .allSatisfy(response -> assertThatThrownBy(() -> Blocking.await(response))
+                        .isInstanceOfSatisfying(
+                                ArimadbException.class,
+                                e -> assertThat(e.isRetryable()).isTrue()));
     }
 
     private static FetchRowsRequest createRequest(int reader, int columnIndex) {
@@ -64,6 +77,8 @@ class RelayBatcherTest {
     }
 
     private static FetchRowsResponse createResponse(FetchRowsRequest request) {
-        return FetchRowsResponse.newBuilder().addAllEncodedRows(Lists.transform(request.getRangesList(), KeyRangeMessage::toByteString)).build();
+        return FetchRowsResponse.newBuilder()
+                .addAllEncodedRows(Lists.transform(request.getRangesList(), KeyRangeMessage::toByteString))
+                .build();
     }
 }
