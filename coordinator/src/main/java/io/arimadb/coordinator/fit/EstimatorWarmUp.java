@@ -20,8 +20,10 @@ public final class EstimatorWarmUp {
     /** A cluster with fewer blocks holds no long series, and its searches are quick without a warm-up. */
     private static final int MIN_BLOCK_COUNT = 64;
 
-    private static final int ROW_COUNT = 20_000;
-    private static final int SEARCH_COUNT = 4;
+    /** {@code StatePrediction} needs chunks of 2^15 rows. */
+    private static final int ROW_COUNT = 2 << 15;
+
+    private static final int SEARCH_COUNT = 3;
     private static final Duration SEARCH_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** Above this machine load, the compiler threads would delay users' work, so each fit waits {@link #SATURATED_DELAY}. */
@@ -46,7 +48,7 @@ public final class EstimatorWarmUp {
         new SeriesGenerator(
                         new SeriesSpec(ROW_COUNT, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
                 .generateValues(values, ROW_COUNT);
-        LocalSeries series = LocalSeries.of(values, 4);
+        LocalSeries series = LocalSeries.of(values, 2);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         for (int i = 0; i < SEARCH_COUNT; i++) {
             Estimator estimator = new Estimator(FitOptions.DEFAULT);

@@ -21,11 +21,11 @@ public final class KernelWarmUp {
     private static final int ROW_COUNT = 40_003;
     private static final long FIRST_ROW_INDEX = 1L << 32;
     private static final int SEARCH_COUNT = 300;
-    private static final int MOMENT_RUN_COUNT = 200;
+    private static final int MOMENT_RUN_COUNT = 30;
     private static final int ORDERS_PER_SEARCH = 6;
     private static final long CACHE_BYTES = 1 << 20;
 
-    /** These decay within a chunk's history, within a lane, and beyond it. */
+    /** The first two decay within a chunk's history, and the last outlasts a lane. */
     private static final double[] MA_ROOTS = {0.5, 0.98, 0.9999};
 
     /** Blocks while the processor is needed for other work. */
@@ -58,9 +58,12 @@ public final class KernelWarmUp {
     private static void runTasks(ChunkValues chunk, double[] history, IdleWait idleWait) throws InterruptedException {
         List<Recurrence> recurrences = listCommonRecurrences();
         compileLoops(recurrences, FilterGraph.Variants::steady, idleWait);
+        ChunkMomentsTask moments = new ChunkMomentsTask(2);
         for (int run = 0; run < MOMENT_RUN_COUNT; run++) {
-            BlockMoments.getMoments(
-                    new ChunkRows(chunk, history), recurrences.getFirst().getRowFormat());
+            moments.execute(
+                    chunk,
+                    new TaskInput(
+                            moments, FIRST_ROW_INDEX, Arrays.copyOf(history, moments.historyLength()), new double[0]));
         }
         try (BudgetedCache cache = new BudgetedCache(new MemoryBudget(4 * CACHE_BYTES), "the warm-up", CACHE_BYTES)) {
             SplittableRandom random = new SplittableRandom(0);
@@ -72,12 +75,13 @@ public final class KernelWarmUp {
         compileLoops(recurrences, FilterGraph.Variants::exact, idleWait);
     }
 
-    /** Takes the branches of a real search's two passes, so that the JIT compiler need not discard its code later. */
+    /** Takes the branches of a real search's passes, so that the JIT compiler need not discard its code later. */
     private static void runSearch(ChunkValues chunk, double[] history, SplittableRandom random) {
         List<RecurrenceTask> tasks = Stream.generate(() -> createTask(random))
                 .limit(ORDERS_PER_SEARCH)
                 .toList();
-        for (Output output : List.of(Output.END_STATE, Output.SUMS)) {
+        boolean needsStatePass = random.nextInt(4) == 0;
+        for (Output output : needsStatePass ? List.of(Output.END_STATE, Output.SUMS) : List.of(Output.SUMS)) {
             List<TaskInput> inputs = new ArrayList<>();
             for (RecurrenceTask task : tasks) {
                 boolean isSeeded = task.seeding() == Seeding.CHUNKS;
@@ -104,7 +108,7 @@ public final class KernelWarmUp {
             coefficients[p] = -MA_ROOTS[rootIndex];
         }
         Recurrence recurrence = new Recurrence(Order.of(p, d, q), coefficients, DerivativeOrder.GRADIENT);
-        return RecurrenceTask.of(recurrence, 2 * FIRST_ROW_INDEX, rootIndex == 0 ? Seeding.CHUNKS : Seeding.LANES);
+        return RecurrenceTask.of(recurrence, 2 * FIRST_ROW_INDEX, rootIndex <= 1 ? Seeding.CHUNKS : Seeding.LANES);
     }
 
     /** Returns one recurrence of each common shape. A kernel does not depend on d. */

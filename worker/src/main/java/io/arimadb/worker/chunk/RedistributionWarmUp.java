@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -13,13 +15,18 @@ import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.KeyGrid;
+import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import java.net.InetAddress;
@@ -28,12 +35,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the code of clustering compiled before a search waits for it, by counting and sorting synthetic blocks. It has its
+ * Gets the code of clustering and of chunk builds compiled before a search waits for it, by counting, sorting and decoding synthetic blocks. It has its
  * own loopback server, and stores nothing.
  */
 public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
@@ -43,6 +51,8 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
     private static final int RANGE_COUNT = 4;
     private static final int RANGE_ROWS_LOG2 = 16;
     private static final int RUN_ROW_COUNT = 4096;
+    private static final int DELETED_ROW_COUNT = 48;
+    private static final long CHUNK_MEMORY_BYTES = 8 << 20;
     private static final Duration CONNECTION_INTERVAL = Duration.ofMillis(50);
 
     /** In a larger cluster, a worker fetches through relays and meets few of its peers. */
@@ -56,20 +66,26 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
 
     /** Takes about two seconds of processor time, and pauses while {@code workerStore} is in use. */
     public void runRounds(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
-        List<Block> blocks = createShuffledBlocks();
+        Map<BlockId, Block> blocks = new ConcurrentHashMap<>();
+        createShuffledBlocks().forEach(block -> blocks.put(block.getId(), block));
         SortRangesRequest request = createRequest();
+        BuildChunksRequest buildRequest = createBuildRequest(request);
         CountKeysRequest countRequest = CountKeysRequest.newBuilder()
                 .addGrids(GRID)
                 .addAllBlocks(request.getSources(0).getBlocksList())
                 .build();
         String host = InetAddress.getLoopbackAddress().getHostAddress();
-        try (ChunkStore store = new ChunkStore(0);
+        try (ChunkStore store = new ChunkStore(CHUNK_MEMORY_BYTES);
                 RpcChannels channels = new RpcChannels(tls)) {
             WorkerDirectory directory = new WorkerDirectory(channels);
             ChunkService service = new ChunkService(
                     store,
-                    id -> blocks.get(id.sequence()),
-                    bytes -> Block.wrap(bytes).verifyPages(),
+                    id -> requireNonNull(blocks.get(id)),
+                    bytes -> {
+                        Block block = Block.wrap(bytes);
+                        block.verifyPages();
+                        blocks.put(block.getId(), block);
+                    },
                     directory,
                     executor,
                     budget);
@@ -80,6 +96,8 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                     workerStore.waitUntilIdle();
                     client.call(0, stub -> stub.countKeys(countRequest));
                     client.call(0, stub -> stub.sortRanges(request));
+                    client.call(0, stub -> stub.buildChunks(buildRequest));
+                    store.dropChunks(Lists.transform(buildRequest.getChunksList(), PlannedChunk::getId));
                 }
             }
         }
@@ -127,6 +145,26 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                 .toList();
     }
 
+    /** Builds a chunk from each sorted block. The first has a gap. */
+    private static BuildChunksRequest createBuildRequest(SortRangesRequest sortRequest) {
+        Tombstone gap = new Tombstone(
+                new KeyRange(RUN_ROW_COUNT, RUN_ROW_COUNT + DELETED_ROW_COUNT - 1), new CommitOrder(1, 0));
+        BuildChunksRequest.Builder request =
+                BuildChunksRequest.newBuilder().setTombstones(BlockMessages.toMessage(Tombstones.of(List.of(gap))));
+        BlockRun.Builder sortedBlocks =
+                request.addSourcesBuilder().addWorkerIds(0).addBlocksBuilder();
+        for (int index = 0; index < RANGE_COUNT; index++) {
+            SortRangesRequest.Range range = sortRequest.getRanges(index);
+            sortedBlocks.addSequences(BLOCK_COUNT + index);
+            request.addChunksBuilder()
+                    .setStoredRowCount(range.getRowCount() - (index == 0 ? DELETED_ROW_COUNT : 0))
+                    .getIdBuilder()
+                    .setColumnIndex(1)
+                    .setInterval(range.getKeys());
+        }
+        return request.build();
+    }
+
     /** The receiver's id differs from that of the sources, so that it fetches them. */
     private static SortRangesRequest createRequest() {
         SortRangesRequest.Builder request = SortRangesRequest.newBuilder()
@@ -140,7 +178,9 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                     .addBlocks(BlockRun.newBuilder().addAllSequences(sequences)));
         }
         for (KeyRange interval : ChunkMessages.listIntervals(List.of(GRID))) {
+            BlockId sortedId = new BlockId(0, BLOCK_COUNT + request.getRangesCount());
             request.addRangesBuilder()
+                    .setBlockId(BlockMessages.toMessage(sortedId))
                     .setKeys(BlockMessages.toMessage(interval))
                     .setRowCount(1 << RANGE_ROWS_LOG2);
         }
