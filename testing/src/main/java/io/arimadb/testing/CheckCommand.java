@@ -63,6 +63,13 @@ public final class CheckCommand implements Callable<Integer> {
     int workerCount = 5;
 
     @Option(
+            names = "--chunk-rows",
+            paramLabel = "N",
+            description = "The most rows in a chunk of the local cluster (default: --rows divided by 200).")
+    @Nullable
+    Integer chunkRows;
+
+    @Option(
             names = "--faults",
             split = ",",
             paramLabel = "KIND",
@@ -100,7 +107,8 @@ public final class CheckCommand implements Callable<Integer> {
             System.out.println("Seed " + seed);
             Verdict verdict = connect
                     ? checkRunningCluster(options)
-                    : FaultRun.checkLocalCluster(options, new FaultOptions(faultKinds, workerCount, installation));
+                    : FaultRun.checkLocalCluster(
+                            options, new FaultOptions(faultKinds, workerCount, installation, chunkRows));
             System.out.println(verdict);
             if (!verdict.violations().isEmpty()) {
                 return 1;

@@ -15,6 +15,7 @@ public enum FaultKind {
     COPIED_WORKER,
     DECOMMISSION,
     CLUSTERING,
+    REBALANCING,
     REDUCTION,
     SLOW_READ,
     DELETE;

@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * The local cluster of a run, and its faults.
  *
  * @param installation the built checkout or release whose servers run; null for those on this JVM's class path
+ * @param chunkRows null for chunks that are short enough to give the largest table hundreds of them
  */
 public record FaultOptions(
-        List<FaultKind> kinds, int workerCount, @Nullable Path installation) {
+        List<FaultKind> kinds,
+        int workerCount,
+        @Nullable Path installation,
+        @Nullable Integer chunkRows) {
     private static final int MIN_WORKER_COUNT = 2 * FaultTarget.UNRELIABLE_WORKER_COUNT;
 
     public FaultOptions {

@@ -60,7 +60,10 @@ public final class FaultRun {
 
     /** Releases before 0.3.0 have no such setting, so another installation keeps its default. */
     private @Nullable Integer getChunkRows() {
-        return faults.installation() == null ? options.rowCount() / MIN_CHUNK_COUNT : null;
+        if (faults.chunkRows() != null || faults.installation() != null) {
+            return faults.chunkRows();
+        }
+        return options.rowCount() / MIN_CHUNK_COUNT;
     }
 
     private History recordHistory() throws IOException, SQLException {
@@ -84,7 +87,7 @@ public final class FaultRun {
                 // A restart would hide a hang, so progress is checked before it, and durability after it.
                 workload.finishHistory();
                 Verify.verify(
-                        faults.installation() != null || workload.waitForClustering(),
+                        faults.installation() != null || workload.waitForClustering() || faults.chunkRows() != null,
                         "the run has not clustered its largest table");
                 schedule.replaceDisksAndRestart();
             } catch (VerifyException | ArimadbException e) {

@@ -110,6 +110,7 @@ final class FaultSchedule {
                     new WorkerIdentityFaults(target, client, random).startForeignWorkers(earlyTables);
                 case COPIED_WORKER -> new WorkerIdentityFaults(target, client, random).startCopiedWorkers();
                 case CLUSTERING -> new ClusteringFaults(target, client, random).interruptClustering(rowCount);
+                case REBALANCING -> new ClusteringFaults(target, client, random).interruptRebalancing(rowCount);
                 case REDUCTION -> new ReductionFaults(target, client, random).interruptReduction();
                 case SLOW_READ -> readDuringCompaction(client);
                 case DELETE -> client.compareDeletions();

@@ -61,6 +61,15 @@ record FaultTarget(ProcessCluster cluster, Network network, DiskHooks disks, Lau
         }
     }
 
+    /** Decommissions {@code worker} and empties its disk, so that it joins as a new worker when it starts again. */
+    void removeWorker(ProcessNode worker) throws SQLException {
+        int workerId = readWorkerId(worker);
+        LOG.info("DECOMMISSION {}", worker);
+        executeQuery("SELECT * FROM arimadb_decommission_worker(" + workerId + ")", QUERY_TIMEOUT);
+        waitForNoRows("SELECT worker_id FROM arimadb_workers WHERE worker_id = " + workerId);
+        destroyNodes(List.of(worker));
+    }
+
     /** Returns the first coordinator if no leader is known. */
     ProcessNode findLeader() {
         List<ProcessNode> coordinators = cluster.getCoordinators();

@@ -9,7 +9,7 @@ import java.util.List;
  * markers and nothing deletes them, so a scan reveals which transactions it saw.
  *
  * @param id positive, and increasing among changes whose keys overlap
- * @param runs disjoint, and at least one
+ * @param runs disjoint; empty for a change that writes only its marker
  */
 record Change(int id, Kind kind, List<Run> runs) {
     enum Kind {

@@ -36,7 +36,7 @@ final class ClusterReference implements Reference, AutoCloseable {
         try (SqlSession session = new SqlSession(endpoint, failures::add)) {
             return session.sendWithRetries("", () -> {
                         String table = names.createName();
-                        session.createTable(table, rows);
+                        session.createTable(table, rows, LoadOrder.SHUFFLED_ROWS);
                         long searchId = session.executeQuery(spec.formatSubmission(table, table), ObservedFit::read)
                                 .getFirst()
                                 .searchId();

@@ -57,7 +57,7 @@ public final class ScriptedClient implements AutoCloseable {
     }
 
     public WorkloadTable createTable(int rowCount) {
-        return client.createTable(names::createName, rowCount)
+        return client.createTable(names::createName, rowCount, LoadOrder.chooseOrder(random))
                 .orElseThrow(() -> new VerifyException("cannot create a table"));
     }
 
@@ -66,6 +66,11 @@ public final class ScriptedClient implements AutoCloseable {
         for (int index = 0; index < count; index++) {
             client.commitChangeWithRetries(table);
         }
+    }
+
+    /** Gives {@code table} a new version with one row, which is too few to make the clustering of a range due. */
+    public void commitEmptyChange(WorkloadTable table) {
+        client.commitEmptyChangeWithRetries(table);
     }
 
     /** Scans {@code table} and runs a search on it to its end, with retries until the progress timeout. */

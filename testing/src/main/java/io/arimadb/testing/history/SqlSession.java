@@ -33,8 +33,6 @@ final class SqlSession implements AutoCloseable {
     static final int LOAD_BLOCK_COUNT = 4;
 
     private static final int COPY_BUFFER_LENGTH = 1 << 16;
-    /** A prime above any row count, so that its multiples permute the row indexes. */
-    private static final long SHUFFLE_STRIDE = 2_654_435_761L;
 
     interface Request<T> {
         T send() throws SQLException;
@@ -112,13 +110,14 @@ final class SqlSession implements AutoCloseable {
         return getClient().executeUpdate(sql);
     }
 
-    /** Creates and loads {@code table} in one transaction, as several blocks that each span all its keys. */
-    void createTable(String table, Rows rows) throws SQLException {
+    /** Creates and loads {@code table} in one transaction, as several blocks. */
+    void createTable(String table, Rows rows, LoadOrder order) throws SQLException {
         beginTable(table);
         for (long block = 0; block < LOAD_BLOCK_COUNT; block++) {
             startCopy(
                             table,
                             rows,
+                            order,
                             block * rows.getCount() / LOAD_BLOCK_COUNT,
                             (block + 1) * rows.getCount() / LOAD_BLOCK_COUNT)
                     .endCopy();
@@ -153,15 +152,16 @@ final class SqlSession implements AutoCloseable {
 
     /** Sends the rows out of key order, and leaves the COPY open. */
     CopyIn startCopy(String table, Rows rows) throws SQLException {
-        return startCopy(table, rows, 0, rows.getCount());
+        return startCopy(table, rows, LoadOrder.SHUFFLED_ROWS, 0, rows.getCount());
     }
 
-    /** Sends a range of the shuffled rows. */
-    private CopyIn startCopy(String table, Rows rows, long startIndex, long endIndex) throws SQLException {
+    /** Sends a range of the rows in {@code order}. */
+    private CopyIn startCopy(String table, Rows rows, LoadOrder order, long startIndex, long endIndex)
+            throws SQLException {
         CopyIn copy = getClient().getCopyManager().copyIn("COPY " + table + " FROM STDIN " + StoredRow.COPY_OPTIONS);
         StringBuilder buffer = new StringBuilder();
         for (long index = startIndex + 1; index <= endIndex; index++) {
-            buffer.append(rows.getRow((int) (index * SHUFFLE_STRIDE % rows.getCount()))
+            buffer.append(rows.getRow(order.getRowIndex(index - 1, rows.getCount()))
                             .formatLiterals())
                     .append('\n');
             if (buffer.length() >= COPY_BUFFER_LENGTH || index == endIndex) {

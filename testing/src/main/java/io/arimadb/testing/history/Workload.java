@@ -36,7 +36,7 @@ public final class Workload implements AutoCloseable {
         this.seeds = new SplittableRandom(options.seed());
         try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {
             for (int index = 0; index < TABLE_COUNT; index++) {
-                tables.add(client.createTable(names::createName, getRowCount(index))
+                tables.add(client.createTable(names::createName, getRowCount(index), LoadOrder.SHUFFLED_ROWS)
                         .orElseThrow(() -> new ArimadbException(
                                 ErrorCode.UNAVAILABLE, "cannot create a table: " + Iterables.getLast(events))));
             }
@@ -130,7 +130,7 @@ public final class Workload implements AutoCloseable {
         } else if (percentile < 63) {
             client.scanTable(table.getName());
         } else if (percentile < 66 && index >= 2) {
-            replaceTable(client, index);
+            replaceTable(client, index, random);
         } else if (!searches.isEmpty()) {
             int count = searches.size();
             int firstIndex = random.nextInt(4) == 0 ? 0 : Math.max(0, count - RECENT_SEARCH_COUNT);
@@ -139,13 +139,14 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Drops the table while a search is running on it. */
-    private void replaceTable(WorkloadClient client, int index) {
-        client.createTable(names::createName, getRowCount(index)).ifPresent(replacement -> {
-            WorkloadTable table = tables.set(index, replacement);
-            client.scanTable(table.getName());
-            client.submitSearch(table).ifPresent(searches::add);
-            client.dropTable(table.getName());
-        });
+    private void replaceTable(WorkloadClient client, int index, RandomGenerator random) {
+        client.createTable(names::createName, getRowCount(index), LoadOrder.chooseOrder(random))
+                .ifPresent(replacement -> {
+                    WorkloadTable table = tables.set(index, replacement);
+                    client.scanTable(table.getName());
+                    client.submitSearch(table).ifPresent(searches::add);
+                    client.dropTable(table.getName());
+                });
     }
 
     private int getRowCount(int tableIndex) {

@@ -47,12 +47,12 @@ final class WorkloadClient implements AutoCloseable {
     }
 
     /** Uses a new name for each attempt, since an attempt that failed may still commit. */
-    Optional<WorkloadTable> createTable(Supplier<String> names, int rowCount) {
+    Optional<WorkloadTable> createTable(Supplier<String> names, int rowCount, LoadOrder order) {
         return session.sendWithRetries("", () -> {
             WorkloadTable table = new WorkloadTable(names.get(), rowCount, random);
             Change change = table.createInitialChange(random);
             long start = Interval.readClock();
-            session.createTable(table.getName(), Rows.applyChanges(List.of(change)));
+            session.createTable(table.getName(), Rows.applyChanges(List.of(change)), order);
             recordWrite(table, start, change, Outcome.ACKNOWLEDGED);
             return table;
         });
@@ -77,14 +77,20 @@ final class WorkloadClient implements AutoCloseable {
             case 2, 3, 4, 5 -> Ending.AUTOCOMMIT;
             default -> Ending.COMMIT;
         };
-        sendAndIgnoreFailure(table.getName(), () -> runTransaction(table, ending));
+        sendAndIgnoreFailure(table.getName(), () -> runTransaction(table, table.createChange(random), ending));
     }
 
     void commitChangeWithRetries(WorkloadTable table) {
-        while (session.sendWithRetries(table.getName(), () -> !runTransaction(table, Ending.COMMIT))
+        while (session.sendWithRetries(
+                        table.getName(), () -> !runTransaction(table, table.createChange(random), Ending.COMMIT))
                 .orElse(false)) {
             Blocking.checkInterrupted();
         }
+    }
+
+    void commitEmptyChangeWithRetries(WorkloadTable table) {
+        session.sendWithRetries(
+                table.getName(), () -> runTransaction(table, Optional.of(table.createEmptyChange()), Ending.COMMIT));
     }
 
     void scanTable(String table) {
@@ -195,9 +201,10 @@ final class WorkloadClient implements AutoCloseable {
         session.close();
     }
 
-    /** Returns false, and sends nothing, if the keys that it chose are locked. */
-    private boolean runTransaction(WorkloadTable table, Ending requestedEnding) throws SQLException {
-        Change change = table.createChange(random).orElse(null);
+    /** Returns false, and sends nothing, if {@code candidate} is empty because its keys are locked. */
+    private boolean runTransaction(WorkloadTable table, Optional<Change> candidate, Ending requestedEnding)
+            throws SQLException {
+        Change change = candidate.orElse(null);
         if (change == null) {
             return false;
         }

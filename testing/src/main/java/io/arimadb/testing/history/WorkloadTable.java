@@ -18,14 +18,16 @@ import java.util.stream.Stream;
  */
 public final class WorkloadTable {
     private static final int PERIOD = 12;
-    /** The last three entries hold over-differenced and seasonal orders, whose chunks exchange the most state. */
+    /** The last four entries hold over-differenced and seasonal orders, whose chunks exchange the most state. Only those
+     * of the last have seasonal MA roots that decay within a long chunk. */
     private static final List<String> ORDER_LISTS = List.of(
             "(2,1,1)",
             "(0..2,1,0..1)",
             "(2,0,1); (1,1,2)",
             "(2,1,1); (1,2,1)",
             "(0,2,2); (2,1,1)(1,0,0)[12]",
-            "(1,1,1)(0,1,1)[12]");
+            "(1,1,1)(0,1,1)[12]",
+            "(2,1,1)(0,0,1)[12]; (1,1,1)(0,0,1)[12](0,0,1)[24]");
 
     /** A settlement replaces up to one day in this many, where a day is {@link #PERIOD} keys. */
     private static final int DAYS_PER_SETTLED_DAY = 20;
@@ -48,7 +50,7 @@ public final class WorkloadTable {
         this.series = generateSeries(2 * rowCount, random);
     }
 
-    String getName() {
+    public String getName() {
         return name;
     }
 
@@ -73,6 +75,11 @@ public final class WorkloadTable {
             case 1 -> createLateRows(random);
             default -> createRangeChange(random);
         };
+    }
+
+    /** Returns a change that writes only its marker row. */
+    synchronized Change createEmptyChange() {
+        return new Change(++lastChangeId, Change.Kind.LATE_ROWS, List.of());
     }
 
     /** Unlocks the keys of {@code change} if its outcome is known. */

@@ -16,7 +16,7 @@ class FaultRunTest {
     void keepsPromisesUnderSeededFaults() throws IOException, SQLException {
         Verdict verdict = FaultRun.checkLocalCluster(
                 new WorkloadOptions(2, Duration.ofSeconds(60), 20_000, 8),
-                new FaultOptions(List.of(FaultKind.CRASH), 5, null));
+                new FaultOptions(List.of(FaultKind.CRASH), 5, null, null));
 
         assertThat(verdict.violations()).as(verdict.operations()).isEmpty();
         assertThat(verdict.modelCount()).isGreaterThanOrEqualTo(10);

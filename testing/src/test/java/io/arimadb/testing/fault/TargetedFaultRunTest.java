@@ -24,7 +24,7 @@ class TargetedFaultRunTest {
     @Test
     void keepsPromisesUnderEachKind() throws IOException, SQLException {
         Verdict verdict = FaultRun.checkLocalCluster(
-                new WorkloadOptions(2, Duration.ofSeconds(1), 4000, 2), new FaultOptions(KINDS, 5, null));
+                new WorkloadOptions(2, Duration.ofSeconds(1), 4000, 2), new FaultOptions(KINDS, 5, null, null));
 
         assertThat(verdict.violations()).as(verdict.operations()).isEmpty();
         assertThat(verdict.modelCount()).isGreaterThanOrEqualTo(10);
