@@ -1,5 +1,7 @@
 package io.arimadb.model.iteration;
 
+import io.arimadb.model.series.ChunkValues;
+
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.DoubleDoubles;
@@ -121,28 +123,40 @@ public final class ChunkedObjective implements Objective {
     }
 
     private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
-        RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
+                RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
+        boolean hasShortHistory = seededTask.getHistoryLength() <= getMaxHistoryLength(seededTask);
+        // This can wait for another fit, which is not allowed under a reservation.
+        Optional<List<double[]>> predictedStates = hasShortHistory ? Optional.empty() : predictStates(task, groups);
         if (options.seedStates()
                 && task.recurrence().getPrecision() == Precision.DOUBLE
-                && seededTask.getHistoryLength() <= getMaxHistoryLength(seededTask)) {
+                && (hasShortHistory || (predictedStates.isEmpty() && fitsInLane(seededTask)))) {
             Optional<CheckedPass> seededPass = runSeededPass(seededTask);
             if (seededPass.isPresent()) {
                 return seededPass.get();
             }
         }
-        // This can wait for another fit, which is not allowed under a reservation.
-        Optional<List<double[]>> predictedStates = options.seedStates()
-                        && options.lagging() != Lagging.PLAIN
-                        && groups.getGroupCount() > 1
-                        && groups.getGroupCount() == series.getChunkCount()
-                ? StatePrediction.predictStates(task, series)
-                : Optional.empty();
         long byteCount =
                 STATE_COPY_COUNT * groups.getStateBytes(task) + TaskSize.BYTES_PER_CHUNK * series.getChunkCount();
         return series.callWithMemory(
                 "the correction of boundary states",
                 byteCount,
                 () -> correctStates(task, groups, predictedStates.orElse(initialStates), predictedStates.isPresent()));
+    }
+
+        private Optional<List<double[]>> predictStates(RecurrenceTask task, GroupedChunks groups) {
+        return options.seedStates()
+                        && options.lagging() != Lagging.PLAIN
+                        && groups.getGroupCount() > 1
+                        && groups.getGroupCount() == series.getChunkCount()
+                ? StatePrediction.predictStates(task, series)
+                : Optional.empty();
+    }
+
+    /** Such a seed takes as many steps as a pass for the states. Workers exchange its long history themselves, and cache it. */
+    private boolean fitsInLane(RecurrenceTask seededTask) {
+        return !order.isSeasonal()
+                && seededTask.getHistoryLength()
+                        < series.getRowCount() / series.getChunkCount() / ChunkValues.LANE_COUNT;
     }
 
     private long getMaxHistoryLength(RecurrenceTask seededTask) {
@@ -186,7 +200,7 @@ public final class ChunkedObjective implements Objective {
                         List.of(),
                         task.getSums(result),
                         result.chunkOutputs().getLast(),
-                        0));
+                        mismatch.relative()));
     }
 
     private ScannedPass convergeByCorrection(

@@ -9,7 +9,7 @@ import org.apache.commons.numbers.core.DD;
  * The SSE and its exact derivatives by the coefficients. Derivatives that were not requested are empty arrays.
  *
  * @param lastResiduals the last {@code Order.getMaLag()} residuals of the series, oldest first
- * @param boundaryMismatch the relative state mismatch that correction left between chunks and lanes: 0 without correction,
+ * @param boundaryMismatch the relative state mismatch that seeding or correction left between chunks and lanes: 0 without either,
  *     and infinite if the states did not converge, which makes the other components meaningless
  */
 public record Evaluation(

@@ -44,11 +44,11 @@ public record Mismatch(double relative, double toleranceRatio) {
     }
 
     /**
-     * Further roots amplify the rounding error of the slowest one. Seeded chunks and compensated arithmetic keep the strict
-     * tolerance, because their mismatch does not reach the optimizer's estimate of rounding errors.
+     * Further roots amplify the rounding error of the slowest one. Compensated arithmetic keeps the strict tolerance,
+     * because its mismatch does not reach the optimizer's estimate of rounding errors.
      */
     private static double amplifyTolerance(RecurrenceTask task, double singleRootTolerance) {
-        boolean isStrict = task.seeding() == Seeding.CHUNKS || task.recurrence().getPrecision() != Precision.DOUBLE;
+        boolean isStrict = task.recurrence().getPrecision() != Precision.DOUBLE;
         double amplified =
                 isStrict ? 0 : singleRootTolerance * task.recurrence().getTransientGain();
         return Math.max(Math.max(MIN_TOLERANCE, singleRootTolerance), Math.min(amplified, MAX_AMPLIFIED_TOLERANCE));
