@@ -1,7 +1,5 @@
 package io.arimadb.model.iteration;
 
-import io.arimadb.model.series.ChunkValues;
-
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.DoubleDoubles;
@@ -18,6 +16,7 @@ import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.kernel.StatePrediction;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
@@ -123,7 +122,7 @@ public final class ChunkedObjective implements Objective {
     }
 
     private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
-                RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
+        RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
         boolean hasShortHistory = seededTask.getHistoryLength() <= getMaxHistoryLength(seededTask);
         // This can wait for another fit, which is not allowed under a reservation.
         Optional<List<double[]>> predictedStates = hasShortHistory ? Optional.empty() : predictStates(task, groups);
@@ -143,7 +142,7 @@ public final class ChunkedObjective implements Objective {
                 () -> correctStates(task, groups, predictedStates.orElse(initialStates), predictedStates.isPresent()));
     }
 
-        private Optional<List<double[]>> predictStates(RecurrenceTask task, GroupedChunks groups) {
+    private Optional<List<double[]>> predictStates(RecurrenceTask task, GroupedChunks groups) {
         return options.seedStates()
                         && options.lagging() != Lagging.PLAIN
                         && groups.getGroupCount() > 1

@@ -46,29 +46,41 @@ record CompensatedVectorKernel(Program program) implements Kernel {
         double[] lowOutput = signals.getLowWindow(filter.getOutput());
         int inputIndex = signals.getIndex(filter.input());
         int outputIndex = signals.getIndex(filter.getOutput());
-        for (int i = 0; i < stepCount * LANE_COUNT; i += SPECIES.length()) {
-            DoubleVector sum = DoubleVector.fromArray(SPECIES, input, inputIndex + i);
-            DoubleVector error = DoubleVector.fromArray(SPECIES, lowInput, inputIndex + i);
-            for (int term = 0; term < indexes.length; term++) {
-                DoubleVector value = DoubleVector.fromArray(SPECIES, window, indexes[term] + i);
-                DoubleVector weight = DoubleVector.broadcast(SPECIES, weights[term]);
-                DoubleVector product = value.mul(weight);
-                DoubleVector productError = DoubleVector.fromArray(SPECIES, lowWindow, indexes[term] + i)
-                        .fma(
-                                weight,
-                                value.fma(
-                                        DoubleVector.broadcast(SPECIES, lowWeights[term]),
-                                        value.fma(weight, product.neg())));
-                DoubleVector nextSum = sum.add(product);
-                DoubleVector productPart = nextSum.sub(sum);
-                error = error.add(
-                        productError.add(sum.sub(nextSum.sub(productPart)).add(product.sub(productPart))));
-                sum = nextSum;
+        // The previous output stays in registers. Reloading it would wait for a store that crosses a cache line.
+        int lastTerm = indexes.length - 1;
+        int previousOutputTerm = window == output && indexes[lastTerm] == outputIndex - LANE_COUNT ? lastTerm : -1;
+        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            DoubleVector high = DoubleVector.fromArray(SPECIES, window, indexes[lastTerm] + lane);
+            DoubleVector low = DoubleVector.fromArray(SPECIES, lowWindow, indexes[lastTerm] + lane);
+            for (int i = lane; i < stepCount * LANE_COUNT; i += LANE_COUNT) {
+                DoubleVector sum = DoubleVector.fromArray(SPECIES, input, inputIndex + i);
+                DoubleVector error = DoubleVector.fromArray(SPECIES, lowInput, inputIndex + i);
+                for (int term = 0; term < indexes.length; term++) {
+                    DoubleVector value = high;
+                    DoubleVector lowValue = low;
+                    if (term != previousOutputTerm) {
+                        value = DoubleVector.fromArray(SPECIES, window, indexes[term] + i);
+                        lowValue = DoubleVector.fromArray(SPECIES, lowWindow, indexes[term] + i);
+                    }
+                    DoubleVector weight = DoubleVector.broadcast(SPECIES, weights[term]);
+                    DoubleVector product = value.mul(weight);
+                    DoubleVector productError = lowValue.fma(
+                            weight,
+                            value.fma(
+                                    DoubleVector.broadcast(SPECIES, lowWeights[term]),
+                                    value.fma(weight, product.neg())));
+                    DoubleVector nextSum = sum.add(product);
+                    DoubleVector productPart = nextSum.sub(sum);
+                    error = error.add(
+                            productError.add(sum.sub(nextSum.sub(productPart)).add(product.sub(productPart))));
+                    sum = nextSum;
+                }
+                high = sum.add(error);
+                DoubleVector errorPart = high.sub(sum);
+                low = sum.sub(high.sub(errorPart)).add(error.sub(errorPart));
+                high.intoArray(output, outputIndex + i);
+                low.intoArray(lowOutput, outputIndex + i);
             }
-            DoubleVector high = sum.add(error);
-            DoubleVector errorPart = high.sub(sum);
-            high.intoArray(output, outputIndex + i);
-            sum.sub(high.sub(errorPart)).add(error.sub(errorPart)).intoArray(lowOutput, outputIndex + i);
         }
     }
 

@@ -129,7 +129,22 @@ final class DifferencedRows {
     }
 
     private void differenceWithCompensation(int count, int distance) {
-        for (int i = 0; i < count; i++) {
+        int i = 0;
+        // The operations of the scalar loop below. A helper that is not inlined would allocate its vectors.
+        for (; i < SPECIES.loopBound(count) && laneCount > 1; i += SPECIES.length()) {
+            DoubleVector later = DoubleVector.fromArray(SPECIES, elements, i + distance);
+            DoubleVector negated = DoubleVector.fromArray(SPECIES, elements, i).neg();
+            DoubleVector high = later.add(negated);
+            DoubleVector negatedPart = high.sub(later);
+            DoubleVector low = DoubleVector.fromArray(SPECIES, lowElements, i + distance)
+                    .sub(DoubleVector.fromArray(SPECIES, lowElements, i))
+                    .add(later.sub(high.sub(negatedPart)).add(negated.sub(negatedPart)));
+            DoubleVector sum = high.add(low);
+            DoubleVector lowPart = sum.sub(high);
+            sum.intoArray(elements, i);
+            high.sub(sum.sub(lowPart)).add(low.sub(lowPart)).intoArray(lowElements, i);
+        }
+        for (; i < count; i++) {
             double high = elements[i + distance] - elements[i];
             double low = lowElements[i + distance] - lowElements[i] + getSumError(elements[i + distance], -elements[i]);
             elements[i] = high + low;

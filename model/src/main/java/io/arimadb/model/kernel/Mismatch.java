@@ -1,7 +1,5 @@
 package io.arimadb.model.kernel;
 
-import io.arimadb.model.kernel.RecurrenceTask.Seeding;
-
 /**
  * How far assumed boundary states are from the true states. Both components are NaN if the recurrence overflowed.
  *
