@@ -1,5 +1,7 @@
 package io.arimadb.model.summary;
 
+import org.jspecify.annotations.Nullable;
+
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
 import static io.arimadb.model.summary.BatchedFft.STRIDE;
@@ -61,30 +63,23 @@ final class BlockTransform {
             for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
                 foldElements(source, firstIndex + first * stride, stride, spectrum, first * STRIDE, lane);
             }
-            twistElements(spectrum, first);
-        }
+            applyCoarseTwist(spectrum, first); }
         fft.transform(spectrum, scratch);
     }
 
-    /** Adds {@code conj(current) (current - i previous)}, the spectrum of a block's products with itself and its predecessor. */
-    static void addCorrelation(double[] current, double[] previous, double[] sums) {
-        for (int position = 0; position < sums.length / 2; position += SPECIES.length()) {
-            addCorrelationVector(current, previous, sums, BatchedFft.getRealIndex(position));
+    /**
+     * For each block, adds {@code conj(current) (current - i previous)} to {@code correlation}: the spectrum of its products with itself and
+     * its predecessor. Several blocks at once share the loads and stores of the sums.
+     *
+     * @param power if present, receives {@code |current|^2}, the spectrum of each block's products with itself
+     */
+    static void addCorrelations(double[][] current, double[][] previous, double[] correlation, double @Nullable [] power) {
+        for (int position = 0; position < correlation.length / 2; position += SPECIES.length()) {
+            addCorrelationVector(current, previous, correlation, power, BatchedFft.getRealIndex(position));
         }
     }
 
-    /** Adds {@code |spectrum|^2}, the spectrum of a block's products with itself. */
-    static void addPower(double[] spectrum, double[] sums) {
-        for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            for (int index = lane; index < sums.length; index += STRIDE) {
-                DoubleVector real = DoubleVector.fromArray(SPECIES, spectrum, index);
-                DoubleVector imag = DoubleVector.fromArray(SPECIES, spectrum, index + LANE_COUNT);
-                real.fma(real, imag.mul(imag))
-                        .add(DoubleVector.fromArray(SPECIES, sums, index))
-                        .intoArray(sums, index);
-            }
-        }
-    }
+
 
     /** Returns {@code i (correlation - power)}, the spectrum of the products with the predecessors from lag {@code n} on. */
     static double[] extractLaterLags(double[] correlation, double[] power) {
@@ -141,8 +136,12 @@ final class BlockTransform {
             real = value.fma(c3, mirrored.fma(s3, real));
             imag = value.fma(s3, mirrored.fma(c3, imag));
             value = DoubleVector.broadcast(SPECIES, source[i + 4 * distance]);
-            value.fma(c4, real).intoArray(spectrum, firstIndex + lane + element * STRIDE);
-            value.fma(s4, imag).intoArray(spectrum, firstIndex + lane + element * STRIDE + LANE_COUNT);
+            real = value.fma(c4, real);
+            imag = value.fma(s4, imag);
+            DoubleVector cosine = DoubleVector.fromArray(SPECIES, fineTwists, lane + element * STRIDE);
+            DoubleVector sine = DoubleVector.fromArray(SPECIES, fineTwists, lane + element * STRIDE + LANE_COUNT);
+            real.mul(cosine).sub(imag.mul(sine)).intoArray(spectrum, firstIndex + lane + element * STRIDE);
+            real.fma(sine, imag.mul(cosine)).intoArray(spectrum, firstIndex + lane + element * STRIDE + LANE_COUNT);
         }
     }
 
@@ -152,6 +151,10 @@ final class BlockTransform {
             int index = BatchedFft.getRealIndex(position);
             multiplyVector(spectrum, first * STRIDE + index, fineTwists, index);
         }
+        applyCoarseTwist(spectrum, first);
+    }
+
+    private void applyCoarseTwist(double[] spectrum, int first) {
         for (int position = 0; first > 0 && position < fineCount * LANE_COUNT; position += SPECIES.length()) {
             int factorIndex = first / fineCount * STRIDE + (position & (LANE_COUNT - 1));
             multiplyVector(spectrum, first * STRIDE + BatchedFft.getRealIndex(position), coarseTwists, factorIndex);
@@ -167,17 +170,24 @@ final class BlockTransform {
         real.fma(sine, imag.mul(cosine)).intoArray(spectrum, index + LANE_COUNT);
     }
 
-    private static void addCorrelationVector(double[] current, double[] previous, double[] sums, int index) {
-        DoubleVector real = DoubleVector.fromArray(SPECIES, current, index);
-        DoubleVector imag = DoubleVector.fromArray(SPECIES, current, index + LANE_COUNT);
-        DoubleVector previousReal = DoubleVector.fromArray(SPECIES, previous, index);
-        DoubleVector previousImag = DoubleVector.fromArray(SPECIES, previous, index + LANE_COUNT);
-        DoubleVector.fromArray(SPECIES, sums, index)
-                .add(real.fma(real.add(previousImag), imag.mul(imag.sub(previousReal))))
-                .intoArray(sums, index);
-        DoubleVector.fromArray(SPECIES, sums, index + LANE_COUNT)
-                .sub(real.fma(previousReal, imag.mul(previousImag)))
-                .intoArray(sums, index + LANE_COUNT);
+    private static void addCorrelationVector(double[][] current, double[][] previous, double[] correlation, double @Nullable [] power, int index) {
+        DoubleVector squares = DoubleVector.zero(SPECIES);
+        DoubleVector realSum = squares;
+        DoubleVector imagSum = squares;
+        for (int block = 0; block < current.length; block++) {
+            DoubleVector real = DoubleVector.fromArray(SPECIES, current[block], index);
+            DoubleVector imag = DoubleVector.fromArray(SPECIES, current[block], index + LANE_COUNT);
+            DoubleVector previousReal = DoubleVector.fromArray(SPECIES, previous[block], index);
+            DoubleVector previousImag = DoubleVector.fromArray(SPECIES, previous[block], index + LANE_COUNT);
+            squares = squares.add(real.fma(real, imag.mul(imag)));
+            realSum = realSum.add(real.mul(previousImag).sub(imag.mul(previousReal)));
+            imagSum = imagSum.add(real.fma(previousReal, imag.mul(previousImag)));
+        }
+        DoubleVector.fromArray(SPECIES, correlation, index).add(squares.add(realSum)).intoArray(correlation, index);
+        DoubleVector.fromArray(SPECIES, correlation, index + LANE_COUNT).sub(imagSum).intoArray(correlation, index + LANE_COUNT);
+        if (power != null) {
+            DoubleVector.fromArray(SPECIES, power, index).add(squares).intoArray(power, index);
+        }
     }
 
     private void unfoldVector(double[] sums, int index, double[] eighths, int eighth) {

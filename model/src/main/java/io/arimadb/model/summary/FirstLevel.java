@@ -27,9 +27,9 @@ final class FirstLevel {
 
     private final CenteredChunk chunk;
     private final double[] tile = new double[LAG_COUNT * LANE_COUNT];
-    private final double[][] previous = new double[LANE_COUNT][];
+    private double[][] previous = createSpectra();
     private final double[] scratch = TRANSFORM.createScratch();
-    private double[] current = TRANSFORM.createSpectrum();
+    private double[][] current = createSpectra();
     private final LaneEnergies energies;
 
     /** Sums over blocks: the spectrum of their products with themselves and their predecessors, and with themselves alone. */
@@ -68,10 +68,7 @@ final class FirstLevel {
     /** Leaves out the rows after the lanes. */
     private double[] scanLanes() {
         chunk.readLanes(-LAG_COUNT, LAG_COUNT, tile);
-        for (int lane = 0; lane < LANE_COUNT; lane++) {
-            previous[lane] = TRANSFORM.createSpectrum();
-            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, previous[lane], scratch);
-        }
+        transformLanes(previous);
         // The predecessor of a lane's first block counts for the products, but not for the lane's energies.
         Spectra first = new Spectra();
         Spectra later = new Spectra();
@@ -103,14 +100,23 @@ final class FirstLevel {
         chunk.readLanes(step, stepCount, tile);
         Arrays.fill(tile, stepCount * LANE_COUNT, tile.length, 0);
         energies.addBlock(tile);
+        double[][] spectra = current;
+        transformLanes(spectra);
+        BlockTransform.addCorrelations(spectra, previous, sums.correlation, sums.power);
+        current = previous;
+        previous = spectra;
+    }
+
+    private void transformLanes(double[][] spectra) {
         for (int lane = 0; lane < LANE_COUNT; lane++) {
-            double[] spectrum = current;
-            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, spectrum, scratch);
-            BlockTransform.addCorrelation(spectrum, previous[lane], sums.correlation);
-            BlockTransform.addPower(spectrum, sums.power);
-            current = previous[lane];
-            previous[lane] = spectrum;
+            TRANSFORM.transformBlock(tile, lane, LANE_COUNT, spectra[lane], scratch);
         }
+    }
+
+    private static double[][] createSpectra() {
+        double[][] spectra = new double[LANE_COUNT][];
+        Arrays.setAll(spectra, _ -> TRANSFORM.createSpectrum());
+        return spectra;
     }
 
     private static double[] invertSum(double[] left, double[] right, int length) {
