@@ -128,7 +128,7 @@ public final class GridSorter {
         }
     }
 
-    /** Leaves {@link #slotCount} at 0 if the samples' grid is sparse. */
+    /** Leaves {@link #slotCount} at 0 if the samples' grid is sparse, and they are not consecutive. */
     private void chooseGrid() {
         if (range.lastKey() - range.firstKey() < 0) {
             return;
@@ -140,14 +140,22 @@ public final class GridSorter {
         }
         step = ExactDivisor.of(Math.max(1, keyStep));
         firstSlotKey = range.firstKey() + (keys[0] - range.firstKey()) % step.value();
+        int consecutiveCount = 0;
+        long minKey = keys[0];
+        for (int index = 1; index < samples.size(); index++) {
+            consecutiveCount += keys[index] - keys[index - 1] == keyStep ? 1 : 0;
+            minKey = Math.min(minKey, keys[index]);
+        }
+        usesBuckets = consecutiveCount < MIN_CONSECUTIVE_SHARE * samples.size();
+        long maxSlotCount = (long) MAX_SLOTS_PER_PAIR * maxPairCount;
         long lastSlot = (range.lastKey() - firstSlotKey) / step.value();
-        if (lastSlot < (long) MAX_SLOTS_PER_PAIR * maxPairCount) {
+        if (lastSlot >= maxSlotCount && !usesBuckets) {
+            // The first and the last chunk of a series fill only a part of their range.
+            firstSlotKey = minKey;
+            lastSlot = Math.min(maxSlotCount - 1, (range.lastKey() - minKey) / step.value());
+        }
+        if (lastSlot < maxSlotCount) {
             slotCount = (int) lastSlot + 1;
-            int consecutiveCount = 0;
-            for (int index = 1; index < samples.size(); index++) {
-                consecutiveCount += keys[index] - keys[index - 1] == keyStep ? 1 : 0;
-            }
-            usesBuckets = consecutiveCount < MIN_CONSECUTIVE_SHARE * samples.size();
             bucketCounts = new int[Math.ceilDiv(slotCount, BUCKET_SIZE)];
             if (slots.length < slotCount) {
                 slots = new double[bucketCounts.length * BUCKET_SIZE];

@@ -136,7 +136,7 @@ class KeyValueSorterTest {
         double[] specialValues = {KeyValueBuffer.NULL_VALUE, Double.NaN, Double.NEGATIVE_INFINITY, -Double.MAX_VALUE};
         GridSorter sorter = new GridSorter();
         for (int round = 0; round < 2; round++) {
-            sorter.reset(new KeyRange(-1000, 9000), 2000);
+            sorter.reset(new KeyRange(-1000, random.nextBoolean() ? 9000 : 1L << 40), 2000);
             Multiset<Map.Entry<Long, Double>> expected = HashMultiset.create();
             for (int run = 0; run < 10; run++) {
                 KeyValueBuffer pairs = new KeyValueBuffer();
@@ -155,6 +155,18 @@ class KeyValueSorterTest {
 
             assertSortedPairs(sorter.mergePairs(), expected);
         }
+    }
+
+    @Test
+    void consecutiveKeysInAWideRangeGetSlots() {
+        GridSorter sorter = new GridSorter();
+        sorter.reset(new KeyRange(0, 1L << 40), 100);
+        IntStream.range(0, 100).forEach(index -> addPair(sorter, (1L << 39) + 10L * index, index));
+
+        sorter.fillSlots();
+
+        assertThat(sorter.hasAllPairsInSlots()).isTrue();
+        assertThat(sorter.getSlots().firstKey()).isEqualTo(1L << 39);
     }
 
     private static void assertSortedPairs(KeyValueBuffer pairs, Multiset<Map.Entry<Long, Double>> expected) {
