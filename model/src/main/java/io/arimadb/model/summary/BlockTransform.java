@@ -1,7 +1,5 @@
 package io.arimadb.model.summary;
 
-import org.jspecify.annotations.Nullable;
-
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.summary.BatchedFft.SPECIES;
 import static io.arimadb.model.summary.BatchedFft.STRIDE;
@@ -9,6 +7,7 @@ import static io.arimadb.model.summary.BatchedFft.STRIDE;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.incubator.vector.DoubleVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a block of {@code n} real values, as a polynomial, at the roots of {@code z^n = i}. With their conjugates these are
@@ -63,7 +62,8 @@ final class BlockTransform {
             for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
                 foldElements(source, firstIndex + first * stride, stride, spectrum, first * STRIDE, lane);
             }
-            applyCoarseTwist(spectrum, first); }
+            applyCoarseTwist(spectrum, first);
+        }
         fft.transform(spectrum, scratch);
     }
 
@@ -73,13 +73,33 @@ final class BlockTransform {
      *
      * @param power if present, receives {@code |current|^2}, the spectrum of each block's products with itself
      */
-    static void addCorrelations(double[][] current, double[][] previous, double[] correlation, double @Nullable [] power) {
+    static void addCorrelations(
+            double[][] current, double[][] previous, double[] correlation, double @Nullable [] power) {
         for (int position = 0; position < correlation.length / 2; position += SPECIES.length()) {
-            addCorrelationVector(current, previous, correlation, power, BatchedFft.getRealIndex(position));
+            int index = BatchedFft.getRealIndex(position);
+            DoubleVector squares = DoubleVector.zero(SPECIES);
+            DoubleVector realSum = squares;
+            DoubleVector imagSum = squares;
+            for (int block = 0; block < current.length; block++) {
+                DoubleVector real = DoubleVector.fromArray(SPECIES, current[block], index);
+                DoubleVector imag = DoubleVector.fromArray(SPECIES, current[block], index + LANE_COUNT);
+                DoubleVector previousReal = DoubleVector.fromArray(SPECIES, previous[block], index);
+                DoubleVector previousImag = DoubleVector.fromArray(SPECIES, previous[block], index + LANE_COUNT);
+                squares = squares.add(real.fma(real, imag.mul(imag)));
+                realSum = realSum.add(real.mul(previousImag).sub(imag.mul(previousReal)));
+                imagSum = imagSum.add(real.fma(previousReal, imag.mul(previousImag)));
+            }
+            DoubleVector.fromArray(SPECIES, correlation, index)
+                    .add(squares.add(realSum))
+                    .intoArray(correlation, index);
+            DoubleVector.fromArray(SPECIES, correlation, index + LANE_COUNT)
+                    .sub(imagSum)
+                    .intoArray(correlation, index + LANE_COUNT);
+            if (power != null) {
+                DoubleVector.fromArray(SPECIES, power, index).add(squares).intoArray(power, index);
+            }
         }
     }
-
-
 
     /** Returns {@code i (correlation - power)}, the spectrum of the products with the predecessors from lag {@code n} on. */
     static double[] extractLaterLags(double[] correlation, double[] power) {
@@ -98,7 +118,8 @@ final class BlockTransform {
         double[] eighths = new double[LANE_COUNT];
         for (int element = 0; element < elementCount; element++) {
             if (element % fineCount == 0) {
-                twistElements(sums, element);
+                multiplyElements(sums, element, fineTwists, 0, 1);
+                applyCoarseTwist(sums, element);
             }
             for (int eighth = 0; eighth < LANE_COUNT; eighth += SPECIES.length()) {
                 unfoldVector(sums, element * STRIDE, eighths, eighth);
@@ -145,48 +166,24 @@ final class BlockTransform {
         }
     }
 
-    /** Multiplies the elements from {@code first}, which share a coarse factor, by the powers of {@code c}. */
-    private void twistElements(double[] spectrum, int first) {
-        for (int position = 0; position < fineCount * LANE_COUNT; position += SPECIES.length()) {
-            int index = BatchedFft.getRealIndex(position);
-            multiplyVector(spectrum, first * STRIDE + index, fineTwists, index);
-        }
-        applyCoarseTwist(spectrum, first);
-    }
-
     private void applyCoarseTwist(double[] spectrum, int first) {
-        for (int position = 0; first > 0 && position < fineCount * LANE_COUNT; position += SPECIES.length()) {
-            int factorIndex = first / fineCount * STRIDE + (position & (LANE_COUNT - 1));
-            multiplyVector(spectrum, first * STRIDE + BatchedFft.getRealIndex(position), coarseTwists, factorIndex);
+        if (first > 0) {
+            multiplyElements(spectrum, first, coarseTwists, first / fineCount, 0);
         }
     }
 
-    private static void multiplyVector(double[] spectrum, int index, double[] factors, int factorIndex) {
-        DoubleVector real = DoubleVector.fromArray(SPECIES, spectrum, index);
-        DoubleVector imag = DoubleVector.fromArray(SPECIES, spectrum, index + LANE_COUNT);
-        DoubleVector cosine = DoubleVector.fromArray(SPECIES, factors, factorIndex);
-        DoubleVector sine = DoubleVector.fromArray(SPECIES, factors, factorIndex + LANE_COUNT);
-        real.mul(cosine).sub(imag.mul(sine)).intoArray(spectrum, index);
-        real.fma(sine, imag.mul(cosine)).intoArray(spectrum, index + LANE_COUNT);
-    }
-
-    private static void addCorrelationVector(double[][] current, double[][] previous, double[] correlation, double @Nullable [] power, int index) {
-        DoubleVector squares = DoubleVector.zero(SPECIES);
-        DoubleVector realSum = squares;
-        DoubleVector imagSum = squares;
-        for (int block = 0; block < current.length; block++) {
-            DoubleVector real = DoubleVector.fromArray(SPECIES, current[block], index);
-            DoubleVector imag = DoubleVector.fromArray(SPECIES, current[block], index + LANE_COUNT);
-            DoubleVector previousReal = DoubleVector.fromArray(SPECIES, previous[block], index);
-            DoubleVector previousImag = DoubleVector.fromArray(SPECIES, previous[block], index + LANE_COUNT);
-            squares = squares.add(real.fma(real, imag.mul(imag)));
-            realSum = realSum.add(real.mul(previousImag).sub(imag.mul(previousReal)));
-            imagSum = imagSum.add(real.fma(previousReal, imag.mul(previousImag)));
-        }
-        DoubleVector.fromArray(SPECIES, correlation, index).add(squares.add(realSum)).intoArray(correlation, index);
-        DoubleVector.fromArray(SPECIES, correlation, index + LANE_COUNT).sub(imagSum).intoArray(correlation, index + LANE_COUNT);
-        if (power != null) {
-            DoubleVector.fromArray(SPECIES, power, index).add(squares).intoArray(power, index);
+    /** Multiplies the elements from {@code first}, which share a coarse twist, by elements of {@code factors} that are {@code factorStep} apart. */
+    private void multiplyElements(double[] spectrum, int first, double[] factors, int firstFactor, int factorStep) {
+        for (int position = 0; position < fineCount * LANE_COUNT; position += SPECIES.length()) {
+            int index = first * STRIDE + BatchedFft.getRealIndex(position);
+            int factorIndex =
+                    (firstFactor + position / LANE_COUNT * factorStep) * STRIDE + (position & (LANE_COUNT - 1));
+            DoubleVector real = DoubleVector.fromArray(SPECIES, spectrum, index);
+            DoubleVector imag = DoubleVector.fromArray(SPECIES, spectrum, index + LANE_COUNT);
+            DoubleVector cosine = DoubleVector.fromArray(SPECIES, factors, factorIndex);
+            DoubleVector sine = DoubleVector.fromArray(SPECIES, factors, factorIndex + LANE_COUNT);
+            real.mul(cosine).sub(imag.mul(sine)).intoArray(spectrum, index);
+            real.fma(sine, imag.mul(cosine)).intoArray(spectrum, index + LANE_COUNT);
         }
     }
 

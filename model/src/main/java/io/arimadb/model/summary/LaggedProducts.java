@@ -34,7 +34,8 @@ final class LaggedProducts {
         transform.transformBlock(rows, 0, 1, spectra[0], scratch);
         for (int block = 1; block <= blockCount; block++) {
             transform.transformBlock(rows, block * blockLength, 1, spectra[block % 2], scratch);
-            BlockTransform.addCorrelations(new double[][] {spectra[block % 2]}, new double[][] {spectra[1 - block % 2]}, correlation, null);
+            BlockTransform.addCorrelations(
+                    new double[][] {spectra[block % 2]}, new double[][] {spectra[1 - block % 2]}, correlation, null);
             sums[lagCount] += LagSequences.sumInLanes(rows, block * blockLength, (block + 1) * blockLength);
         }
         transform.invertCorrelation(correlation, sums, lagCount);
