@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clustered series on workers of uneven speeds and limited memory. Times are virtual. */
@@ -67,6 +68,21 @@ class BalanceScenarioTest {
         assertThat(runSearchAfter(SimulatedWorker::crash)).isLessThan(limitSeconds);
         assertThat(runSearchAfter(SimulatedWorker::pause)).isLessThan(limitSeconds);
         assertThat(runSearchAfter(worker -> worker.slowdownFactor = 5)).isLessThan(limitSeconds);
+    }
+
+    /** Each fault has its own cluster, because a restarted worker that refuses spare chunks cannot take its share back. */
+    @ParameterizedTest
+    @MethodSource("listFaults")
+    void faultOfOneWorkerAddsLittleIfAllSpareChunksAreRefused(Consumer<SimulatedWorker> fault) {
+        cluster.workers.forEach(worker -> worker.chunks.spareCapacity = 0);
+        loadTable();
+        double limitSeconds = measureSearches(10) + 0.5;
+
+        assertThat(runSearchAfter(fault)).isLessThan(limitSeconds);
+    }
+
+    static List<Consumer<SimulatedWorker>> listFaults() {
+        return List.of(SimulatedWorker::crash, SimulatedWorker::pause, worker -> worker.slowdownFactor = 5);
     }
 
     /** The slow workers change with each search, so their measured speeds predict nothing. */

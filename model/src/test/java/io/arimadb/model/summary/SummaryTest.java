@@ -157,7 +157,8 @@ class SummaryTest {
             assertThat(energies.halfEnergies()[node])
                     .as("node %s", node)
                     .isCloseTo(
-                            halfEnergy.doubleValue(), within(1e-12 * halfEnergy.doubleValue() + 1e-15 * maxHalfEnergy));
+                            halfEnergy.doubleValue(),
+                            within(1e-12 * halfEnergy.doubleValue() + Math.ulp(maxHalfEnergy)));
             assertThat(energies.heads()[node]).isCloseTo(head.doubleValue(), within(1e-13 * values.length));
             assertThat(energies.tails()[node]).isCloseTo(tail.doubleValue(), within(1e-13 * values.length));
         }
