@@ -15,8 +15,10 @@ import io.arimadb.worker.block.BlockStore;
 import io.arimadb.worker.chunk.ChunkService;
 import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
+import io.arimadb.worker.chunk.SearchActivity;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
+import io.grpc.ServerInterceptors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -60,16 +62,18 @@ public final class Worker implements AutoCloseable {
                 peers,
                 this::getSegmentUsage,
                 blocks::getLostBlockCount);
+        ChunkService chunkService = new ChunkService(
+                chunkStore,
+                blocks::open,
+                bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)),
+                peers,
+                executor,
+                memoryBudget);
+        SearchActivity activity = new SearchActivity();
         List<BindableService> services = List.of(
                 membership.getWitness(),
                 new BlockService(blocks, membership::getDiskId, peers, executor, memoryBudget),
-                new ChunkService(
-                        chunkStore,
-                        blocks::open,
-                        bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)),
-                        peers,
-                        executor,
-                        memoryBudget));
+                () -> ServerInterceptors.intercept(chunkService, activity));
         server = RpcServer.start(
                 config.bindAddress().host(),
                 config.bindAddress().port(),
@@ -79,6 +83,7 @@ public final class Worker implements AutoCloseable {
         // Workers without TLS share one machine and often serve only short series, so they warm up on demand.
         warmUp = new WorkerWarmUp(
                 config.tls() == null ? this::sumBlockBytes : () -> Long.MAX_VALUE,
+                activity,
                 chunkStore,
                 new RedistributionWarmUp(config.tls(), executor, memoryBudget),
                 peers);

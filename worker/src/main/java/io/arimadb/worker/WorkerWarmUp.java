@@ -2,11 +2,13 @@ package io.arimadb.worker;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.GuardedTask;
 import io.arimadb.model.kernel.KernelWarmUp;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
+import io.arimadb.worker.chunk.SearchActivity;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -20,6 +22,12 @@ final class WorkerWarmUp implements AutoCloseable {
     private static final long MIN_REDISTRIBUTION_BLOCK_BYTES = 48 << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+    /** Longer than the usual interval between the calls of one search. */
+    private static final Duration CODE_IDLE_DURATION = Duration.ofMillis(300);
+
+    /** The reserve is refilled after every cold search, so it also waits out the interval between two searches. */
+    private static final Duration MEMORY_IDLE_DURATION = Duration.ofSeconds(1);
+
     private interface Step {
         void run() throws InterruptedException;
     }
@@ -30,26 +38,41 @@ final class WorkerWarmUp implements AutoCloseable {
     /** Each step starts once {@code expectedBlockBytes} is large enough for it to pay. */
     WorkerWarmUp(
             LongSupplier expectedBlockBytes,
+            SearchActivity activity,
             ChunkStore store,
             RedistributionWarmUp redistribution,
             WorkerDirectory peers) {
         this.expectedBlockBytes = expectedBlockBytes;
+        KernelWarmUp.IdleWait idleWait = () -> activity.waitUntilIdle(CODE_IDLE_DURATION);
         threads = List.of(
                 startStep(
                         "Kernel",
                         MIN_BLOCK_BYTES,
-                        () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, store::waitUntilIdle)),
-                startStep("Memory", MIN_BLOCK_BYTES, store::maintainMemoryReserve),
+                        () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait)),
+                startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
                 startStep(
                         "Redistribution",
                         MIN_REDISTRIBUTION_BLOCK_BYTES,
-                        () -> redistribution.runRounds(store, peers)));
+                        () -> redistribution.runRounds(idleWait, peers)));
     }
 
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
         threads.forEach(Uninterruptibles::joinUninterruptibly);
+    }
+
+    /** Runs until the thread is interrupted. */
+    private static void maintainMemoryReserve(ChunkStore store, SearchActivity activity) throws InterruptedException {
+        GuardedTask growth = new GuardedTask("memory reserve", () -> {
+            do {
+                activity.waitUntilIdle(MEMORY_IDLE_DURATION);
+            } while (store.growMemoryReserve());
+        });
+        while (true) {
+            growth.run();
+            Thread.sleep(MEMORY_IDLE_DURATION);
+        }
     }
 
     private Thread startStep(String name, long minBlockBytes, Step step) {

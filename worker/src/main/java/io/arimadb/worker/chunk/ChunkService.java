@@ -88,19 +88,16 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void sortRanges(SortRangesRequest request, StreamObserver<SortRangesResponse> observer) {
-        store.recordUse();
         RpcCalls.respondInterruptibly(observer, () -> rangeSorter.sortRanges(request));
     }
 
     @Override
     public void countKeys(CountKeysRequest request, StreamObserver<CountKeysResponse> observer) {
-        store.recordUse();
         RpcCalls.respondInterruptibly(observer, () -> sliceReader.countKeys(request));
     }
 
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
-        store.recordUse();
         BufferLease lease = buffers.openLease();
         // The caller holds a reservation, and so may this worker's own fetches from it. Waiting here could deadlock.
         try (MemoryBudget.Reservation reservation = budget.openReservation("(transfers)", "sending rows")) {

@@ -3,14 +3,12 @@ package io.arimadb.worker.chunk;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Striped;
-import io.arimadb.common.GuardedTask;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkView;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * request has used, and then the least recently used. Thread-safe.
  */
 public final class ChunkStore implements AutoCloseable {
-    private static final Duration IDLE_DELAY = Duration.ofSeconds(1);
 
     /** A request whose chunks exceed the budget replaces this part of it at a time. */
     private static final int WINDOW_DIVISOR = 8;
@@ -50,7 +47,6 @@ public final class ChunkStore implements AutoCloseable {
     private final Striped<Lock> derivationLocks = Striped.lazyWeakLock(DERIVATION_LOCK_COUNT);
     private long pinnedBytes;
     private volatile long usedBytes;
-    private volatile long lastUseNanos = System.nanoTime();
 
     private static final class Entry {
         final ChunkContents contents;
@@ -173,29 +169,9 @@ public final class ChunkStore implements AutoCloseable {
         return usedBytes + byteCount <= MAX_SPARE_FILL_FRACTION * budgetBytes;
     }
 
-    /** Keeps the memory pool's reserve full whenever no chunk is in use, until the thread is interrupted. */
-    public void maintainMemoryReserve() throws InterruptedException {
-        GuardedTask growth = new GuardedTask("memory reserve", () -> {
-            do {
-                waitUntilIdle();
-            } while (pool.growReserve());
-        });
-        while (true) {
-            growth.run();
-            Thread.sleep(IDLE_DELAY);
-        }
-    }
-
-    /** Delays {@link #waitUntilIdle} for work that precedes the use of chunks, such as a sort. */
-    void recordUse() {
-        lastUseNanos = System.nanoTime();
-    }
-
-    /** Returns once no chunk has been used or prepared for {@link #IDLE_DELAY}. */
-    public void waitUntilIdle() throws InterruptedException {
-        while (System.nanoTime() - lastUseNanos < IDLE_DELAY.toNanos()) {
-            Thread.sleep(IDLE_DELAY);
-        }
+    /** Adds a slab to the memory pool's reserve and returns true, unless the reserve is full. */
+    public boolean growMemoryReserve() {
+        return pool.growReserve();
     }
 
     boolean containsChunk(ChunkId id) {
@@ -274,7 +250,6 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     private synchronized void insertEntry(ChunkView view, ChunkContents contents) {
-        recordUse();
         if (entries.containsKey(view)) {
             contents.close();
             return;
@@ -287,7 +262,6 @@ public final class ChunkStore implements AutoCloseable {
     }
 
     private synchronized @Nullable Entry useEntry(ChunkView view) {
-        recordUse();
         Entry entry = entries.get(view);
         if (entry != null) {
             entry.isSpare = false;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.model.kernel.KernelWarmUp.IdleWait;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -64,8 +65,8 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
             .setIntervalCount(RANGE_COUNT)
             .build();
 
-    /** Takes about two seconds of processor time, and pauses while {@code workerStore} is in use. */
-    public void runRounds(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
+    /** Takes about two seconds of processor time, and calls {@code idleWait} before each step. */
+    public void runRounds(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
         Map<BlockId, Block> blocks = new ConcurrentHashMap<>();
         createShuffledBlocks().forEach(block -> blocks.put(block.getId(), block));
         SortRangesRequest request = createRequest();
@@ -93,7 +94,7 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
             try (RpcServer server = RpcServer.start(host, 0, tls, List.of(service))) {
                 directory.update(Map.of(0, new NodeAddress(host, server.getPort())));
                 for (int round = 0; round < ROUND_COUNT; round++) {
-                    workerStore.waitUntilIdle();
+                    idleWait.waitUntilIdle();
                     client.call(0, stub -> stub.countKeys(countRequest));
                     client.call(0, stub -> stub.sortRanges(request));
                     client.call(0, stub -> stub.buildChunks(buildRequest));
@@ -101,15 +102,15 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                 }
             }
         }
-        connectToPeers(workerStore, peers);
+        connectToPeers(idleWait, peers);
     }
 
     /** The TLS handshakes of a first exchange take seconds on one core. An idle connection sends nothing. */
-    private static void connectToPeers(ChunkStore workerStore, WorkerDirectory peers) throws InterruptedException {
+    private static void connectToPeers(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
         Set<Integer> workerIds = peers.getAddresses().keySet();
         if (workerIds.size() <= MAX_CONNECTED_PEER_COUNT) {
             for (int workerId : workerIds) {
-                workerStore.waitUntilIdle();
+                idleWait.waitUntilIdle();
                 peers.getChannel(workerId);
                 Thread.sleep(CONNECTION_INTERVAL);
             }
