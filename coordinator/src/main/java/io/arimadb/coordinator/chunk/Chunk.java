@@ -31,7 +31,10 @@ public final class Chunk {
     /** The worker that takes over from the primary one. It holds a second copy if it has the memory. */
     @Nullable
     Integer standbyWorkerId;
-    /** The replicas of the chunk's base block when they were last looked up. Empty if the chunk is not clustered. */
+    /** The worker that last computed a summary of this chunk, and probably still caches it. */
+ @Nullable Integer summaryWorkerId;
+
+ /** The replicas of the chunk's base block when they were last looked up. Empty if the chunk is not clustered. */
     List<Integer> replicaIds = List.of();
     /** Whether a series has acquired the chunk since the last round of maintenance. */
     boolean isRecentlyAcquired;

@@ -93,6 +93,7 @@ final class ChunkPlacement {
      *
      * @param evictingWorkerIds workers that must be able to build a chunk even if they are listed as its holders
      * @param helperRates the speeds of idle workers, which divide the chunks that they hold
+     * @param repeatsSummary whether a chunk stays on the worker that summarized it, even if it has a new primary one
      */
     List<Assignment> assignChunks(
             SeriesContext context,
@@ -100,8 +101,7 @@ final class ChunkPlacement {
             List<Integer> indexes,
             WorkerSet workers,
             SetMultimap<Chunk, Integer> evictingWorkerIds,
-            Map<Integer, Double> helperRates) {
-        if (workers.getLiveWorkers().isEmpty()) {
+            Map<Integer, Double> helperRates, boolean repeatsSummary) { if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
         List<Chunk> selected = Lists.transform(indexes, chunks::get);
@@ -114,7 +114,7 @@ final class ChunkPlacement {
         synchronized (registry) {
             unheld.forEach(chunk -> chunk.replicaIds = replicas.getOrDefault(chunk, List.of()));
             int[] workerIds = divideBetweenHelpers(selected, workers, helperRates)
-                    .orElseGet(() -> chooseWorkers(selected, workers));
+                    .orElseGet(() -> chooseWorkers(selected, workers, repeatsSummary));
             for (int i = 0; i < workerIds.length; i++) {
                 Chunk chunk = selected.get(i);
                 Assignment assignment = assignments.computeIfAbsent(
@@ -200,7 +200,11 @@ final class ChunkPlacement {
         }
     }
 
-    void removeHolder(Chunk chunk, int workerId) {
+    void recordSummaries(List<Chunk> chunks, int workerId) {
+ synchronized (registry) { chunks.forEach(chunk -> chunk.summaryWorkerId = workerId); }
+ }
+
+ void removeHolder(Chunk chunk, int workerId) {
         synchronized (registry) {
             chunk.bootIdsByHolder.remove(workerId);
         }
@@ -232,20 +236,23 @@ final class ChunkPlacement {
                 RunSplitter.assignWorkers(chunks, candidates, id -> Objects.requireNonNull(helperRates.get(id))));
     }
 
-    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers) {
+    private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers, boolean repeatsSummary) {
         List<List<Integer>> candidates =
-                new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers)));
+                new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers, repeatsSummary)));
         spreadChunks(chunks, candidates, workers.getPlacementTargets());
         return RunSplitter.assignWorkers(
                 chunks, candidates, id -> cluster.speeds().getCapacity(workers.getStatus(id)));
     }
 
     /** Returns the workers that are equally good for the chunk, or none if any worker is. */
-    private static List<Integer> listCandidates(Chunk chunk, WorkerSet workers) {
+    private static List<Integer> listCandidates(Chunk chunk, WorkerSet workers, boolean repeatsSummary) {
         List<Integer> holderIds = chunk.getHolders(workers);
         List<Integer> preferredIds =
                 holderIds.stream().filter(workers::isPreferred).toList();
-        if (!preferredIds.isEmpty()) {
+        if (repeatsSummary && chunk.summaryWorkerId != null && preferredIds.contains(chunk.summaryWorkerId)) {
+ return List.of(chunk.summaryWorkerId);
+ }
+ if (!preferredIds.isEmpty()) {
             // Until a new primary worker has built the chunk, it stays on the one that has had it longest.
             return List.of(
                     chunk.standbyWorkerId != null

@@ -84,11 +84,13 @@ final class ScheduledChunkJob implements Job {
         }
         WorkerSet workers = selectWorkers(state);
         Map<Integer, Double> helperRates = Map.copyOf(sharing.getHelperRates());
-        List<ChunkAttempt> attempts;
-        try {
+        // A summary of most of a series is a new one, which the primary workers compute fastest.
+ boolean repeatsSummary = job.isSummary() && 2 * candidates.size() < chunks.size();
+ List<ChunkAttempt> attempts;
+ try {
             attempts =
                     placement
-                            .assignChunks(context, chunks, candidates, workers, evictingWorkerIds, helperRates)
+                            .assignChunks(context, chunks, candidates, workers, evictingWorkerIds, helperRates, repeatsSummary)
                             .stream()
                             .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
                             .filter(assignment -> !assignment.indexes().isEmpty())
@@ -209,7 +211,8 @@ final class ScheduledChunkJob implements Job {
                 hedgePolicy.recordCompletion(doneWork, elapsedNanos - preparationNanos);
                 addSpeedSample(doneWork, elapsedNanos);
             }
-            if (preemptiblePassId != null) {
+            if (job.isSummary()) { placement.recordSummaries(Lists.transform(doneIndexes, chunks::get), getWorkerId()); }
+ if (preemptiblePassId != null) {
                 sharing.recordResult(
                         getWorkerId(),
                         doneIndexes.stream()

@@ -20,7 +20,8 @@ final class PassJob implements ChunkJob {
     private final ChunkSequence sequence;
     private final RequestFactory requestFactory;
     private final Handoffs handoffs;
-    private final int windowLength;
+    private final boolean isSummary;
+ private final int windowLength;
     private final HistoryWindow historyWindow;
     private final MergeTree tree;
     /** All chunks below this index are done. */
@@ -34,14 +35,14 @@ final class PassJob implements ChunkJob {
     PassJob(
             PassId passId,
             ChunkSequence sequence,
-            Handoffs handoffs,
-            int windowLength,
+            Handoffs handoffs, boolean isSummary, int windowLength,
             HistoryWindow historyWindow,
             MergeTree tree,
             RequestFactory requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.handoffs = handoffs;
+ this.isSummary = isSummary;
         this.windowLength = windowLength;
         this.historyWindow = historyWindow;
         this.tree = tree;
@@ -50,8 +51,10 @@ final class PassJob implements ChunkJob {
 
     @Override
     public List<Chunk> getChunks() {
-        return sequence.getChunks();
-    }
+        return sequence.getChunks(); }
+
+ @Override
+ public boolean isSummary() { return isSummary; }
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
@@ -64,7 +67,7 @@ final class PassJob implements ChunkJob {
         return Futures.transform(
                 requestFactory.createRequest(indexes, isHeld),
                 request -> request.setPassId(passId)
-                        .setIsPreemptible(handoffs.isEmpty()
+                        .setIsPreemptible(!isSummary && handoffs.isEmpty()
                                 && windowLength >= getChunks().size())
                         .addAllSegmentBoundaries(tree.getSegmentBoundaries()),
                 directExecutor());

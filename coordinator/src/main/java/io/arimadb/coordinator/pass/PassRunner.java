@@ -86,9 +86,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                                         .isEmpty()));
         PassJob job = new PassJob(
                 passId,
-                sequence,
-                handoffs,
-                windowLength,
+                sequence, handoffs, tasks.getFirst().task().isSummary(), windowLength,
                 historyWindow,
                 tree,
                 (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add, isHeld));

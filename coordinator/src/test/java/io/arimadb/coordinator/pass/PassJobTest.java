@@ -33,7 +33,7 @@ class PassJobTest {
         var job = new PassJob(
                 createPassId(2, 7),
                 sequence,
-                new Handoffs(List.of()),
+                new Handoffs(List.of()), false,
                 1,
                 new HistoryWindow(_ -> false),
                 new MergeTree(),
@@ -62,7 +62,7 @@ class PassJobTest {
         var job = new PassJob(
                 createPassId(2, 7),
                 sequence,
-                new Handoffs(List.of()),
+                new Handoffs(List.of()), false,
                 2,
                 new HistoryWindow(_ -> false),
                 new MergeTree(),
