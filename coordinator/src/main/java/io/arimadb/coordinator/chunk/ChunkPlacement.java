@@ -38,7 +38,7 @@ final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final SortedRanges sortedRanges;
-    /** The series of each running attempt, by worker id. */
+    /** The series of each running pass or build, by worker id. */
     private final ListMultimap<Integer, SeriesContext> runningAttempts =
             Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
 
@@ -159,7 +159,9 @@ final class ChunkPlacement {
         call.addListener(() -> runningAttempts.remove(workerId, context), MoreExecutors.directExecutor());
     }
 
-    /** The passes of one search end at about the same time, so they do not count against each other. */
+    int countAttempts(int workerId) { return runningAttempts.get(workerId).size(); }
+
+ /** The passes of one search end at about the same time, so they do not count against each other. */
     boolean isBusyWithOthers(int workerId, SeriesContext context) {
         synchronized (runningAttempts) {
             return !runningAttempts.get(workerId).stream().allMatch(context::equals);

@@ -140,7 +140,8 @@ final class ScheduledChunkJob implements Job {
         private final JobState state;
         private final boolean isContinuation;
         private @Nullable RelayGroup relayGroup;
-        private boolean isStraggler;
+        private final ContentionProbe probe;
+ private boolean isStraggler;
         private long startNanos;
         /** Only a pass takes a time that depends on the rows and on the worker's speed. */
         private volatile boolean isPass;
@@ -155,6 +156,7 @@ final class ScheduledChunkJob implements Job {
             this.assignment = assignment;
             this.state = state;
             this.work = measureWork(assignment.indexes());
+ probe = new ContentionProbe(cluster.client(), assignment.worker().id());
         }
 
         @Override
@@ -173,7 +175,8 @@ final class ScheduledChunkJob implements Job {
             startNanos = clock.getNanos();
             // On the executor, the requests of a wide fan-out are built and serialized in parallel.
             Executor executor = cluster.getScheduler().getExecutor();
-            ListenableFuture<ProcessChunksResponse> call = FluentFuture.from(
+            sharing.addAttempt(assignment, () -> Optional.ofNullable(preemptiblePassId));
+ return FluentFuture.from(
                             Futures.submitAsync(this::createRequest, executor))
                     .transformAsync(
                             request -> {
@@ -181,13 +184,12 @@ final class ScheduledChunkJob implements Job {
                                 isPass = request.getTasksCount() > 0;
                                 preemptiblePassId = request.getIsPreemptible() ? request.getPassId() : null;
                                 addBuild(request);
-                                return routeRequest(request.setQueueKey(context.getQueueKey())
-                                        .build());
+                                ListenableFuture<ProcessChunksResponse> call = routeRequest(request.setQueueKey(context.getQueueKey()).build());
+ if (isPass || work.includesBuild()) { placement.trackAttempt(getWorkerId(), context, call); }
+ return call;
                             },
                             directExecutor());
-            placement.trackAttempt(getWorkerId(), context, call);
-            sharing.addAttempt(assignment, () -> Optional.ofNullable(preemptiblePassId));
-            return call;
+            
         }
 
         @Override
@@ -247,6 +249,7 @@ final class ScheduledChunkJob implements Job {
             }
             long delayNanos = hedgePolicy.getDelayNanos(work, state);
             delayNanos += Math.min(preparationNanos, elapsedNanos);
+ delayNanos = probe.extendDelay(delayNanos, elapsedNanos, placement.countAttempts(getWorkerId()));
             if (elapsedNanos < delayNanos) {
                 return delayNanos;
             }
