@@ -32,9 +32,10 @@ public final class Chunk {
     @Nullable
     Integer standbyWorkerId;
     /** The worker that last computed a summary of this chunk, and probably still caches it. */
- @Nullable Integer summaryWorkerId;
+    @Nullable
+    Integer summaryWorkerId;
 
- /** The replicas of the chunk's base block when they were last looked up. Empty if the chunk is not clustered. */
+    /** The replicas of the chunk's base block when they were last looked up. Empty if the chunk is not clustered. */
     List<Integer> replicaIds = List.of();
     /** Whether a series has acquired the chunk since the last round of maintenance. */
     boolean isRecentlyAcquired;

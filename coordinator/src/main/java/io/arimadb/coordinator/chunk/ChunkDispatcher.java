@@ -21,6 +21,7 @@ import java.util.function.Function;
 public final class ChunkDispatcher {
     private final ChunkCluster cluster;
     private final ChunkPlacement placement;
+    private final WorkerLoads loads = new WorkerLoads();
     private final int treeMergeWorkerCount;
 
     public ChunkDispatcher(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges) {
@@ -50,7 +51,8 @@ public final class ChunkDispatcher {
 
     /** Returns, once the job is done on every chunk, the number of times that a chunk was retried or hedged. */
     public ListenableFuture<Integer> startJob(SeriesContext context, ChunkJob job) {
-        ScheduledChunkJob scheduled = new ScheduledChunkJob(cluster, placement, context, job, treeMergeWorkerCount);
+        ScheduledChunkJob scheduled =
+                new ScheduledChunkJob(cluster, placement, loads, context, job, treeMergeWorkerCount);
         return Futures.transform(
                 getScheduler().startJob(scheduled, context.getRetryPolicy()),
                 _ -> scheduled.finishJob(),

@@ -10,8 +10,10 @@ import java.util.function.Predicate;
 public interface ChunkJob {
     List<Chunk> getChunks();
 
- /** Returns whether a worker caches each chunk's result, so that it repeats the chunk far faster than another holder. */
- default boolean isSummary() { return false; }
+    /** Returns whether a worker caches each chunk's result, so that it repeats the chunk far faster than another holder. */
+    default boolean isSummary() {
+        return false;
+    }
 
     /**
      * Returns those of one worker's ascending {@code indexes} that need no result of another request. The others are

@@ -1,14 +1,9 @@
 package io.arimadb.coordinator.chunk;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -38,9 +33,6 @@ final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final SortedRanges sortedRanges;
-    /** The series of each running pass or build, by worker id. */
-    private final ListMultimap<Integer, SeriesContext> runningAttempts =
-            Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
 
     private int nextTargetIndex;
 
@@ -101,7 +93,9 @@ final class ChunkPlacement {
             List<Integer> indexes,
             WorkerSet workers,
             SetMultimap<Chunk, Integer> evictingWorkerIds,
-            Map<Integer, Double> helperRates, boolean repeatsSummary) { if (workers.getLiveWorkers().isEmpty()) {
+            Map<Integer, Double> helperRates,
+            boolean repeatsSummary) {
+        if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
         }
         List<Chunk> selected = Lists.transform(indexes, chunks::get);
@@ -153,21 +147,6 @@ final class ChunkPlacement {
         }
     }
 
-    /** Counts the worker as busy with the series of {@code context} until {@code call} ends. */
-    void trackAttempt(int workerId, SeriesContext context, ListenableFuture<?> call) {
-        runningAttempts.put(workerId, context);
-        call.addListener(() -> runningAttempts.remove(workerId, context), MoreExecutors.directExecutor());
-    }
-
-    int countAttempts(int workerId) { return runningAttempts.get(workerId).size(); }
-
- /** The passes of one search end at about the same time, so they do not count against each other. */
-    boolean isBusyWithOthers(int workerId, SeriesContext context) {
-        synchronized (runningAttempts) {
-            return !runningAttempts.get(workerId).stream().allMatch(context::equals);
-        }
-    }
-
     boolean isHeldBy(Chunk chunk, WorkerStatus worker) {
         synchronized (registry) {
             return chunk.isHeldBy(worker);
@@ -203,10 +182,12 @@ final class ChunkPlacement {
     }
 
     void recordSummaries(List<Chunk> chunks, int workerId) {
- synchronized (registry) { chunks.forEach(chunk -> chunk.summaryWorkerId = workerId); }
- }
+        synchronized (registry) {
+            chunks.forEach(chunk -> chunk.summaryWorkerId = workerId);
+        }
+    }
 
- void removeHolder(Chunk chunk, int workerId) {
+    void removeHolder(Chunk chunk, int workerId) {
         synchronized (registry) {
             chunk.bootIdsByHolder.remove(workerId);
         }
@@ -252,9 +233,9 @@ final class ChunkPlacement {
         List<Integer> preferredIds =
                 holderIds.stream().filter(workers::isPreferred).toList();
         if (repeatsSummary && chunk.summaryWorkerId != null && preferredIds.contains(chunk.summaryWorkerId)) {
- return List.of(chunk.summaryWorkerId);
- }
- if (!preferredIds.isEmpty()) {
+            return List.of(chunk.summaryWorkerId);
+        }
+        if (!preferredIds.isEmpty()) {
             // Until a new primary worker has built the chunk, it stays on the one that has had it longest.
             return List.of(
                     chunk.standbyWorkerId != null

@@ -1,14 +1,13 @@
 package io.arimadb.coordinator.chunk;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Future;
 import io.arimadb.rpc.chunk.ChunkClient;
-import java.time.Duration;
-
 import io.arimadb.rpc.proto.PreemptRequest;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a worker that shares its processor between attempts from one that has stopped, before one attempt is hedged. Hedging
+ * Tells a worker that shares its processor between jobs from one that has stopped, before one attempt is hedged. Hedging
  * the first kind makes its equally busy peers build chunks, which causes further hedges (journal/preemption.md). Not thread-safe.
  */
 final class ContentionProbe {
@@ -30,10 +29,9 @@ final class ContentionProbe {
     /**
      * Returns the time since the attempt's start at which to call again or, if that has passed, to hedge. Sends the probe when it is due.
      *
-     * @param attemptCount the worker's running attempts, this one included
      */
-    long extendDelay(long delayNanos, long elapsedNanos, int attemptCount) {
-        isContended |= attemptCount > 1;
+    long extendDelay(long delayNanos, long elapsedNanos, boolean runsOtherJob) {
+        isContended |= runsOtherJob;
         if (!isContended) {
             return delayNanos;
         }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ScheduledChunkJob implements Job {
     private final ChunkCluster cluster;
     private final ChunkPlacement placement;
+    private final WorkerLoads loads;
     private final SeriesContext context;
     private final ChunkJob job;
     private final List<Chunk> chunks;
@@ -48,16 +49,19 @@ final class ScheduledChunkJob implements Job {
     ScheduledChunkJob(
             ChunkCluster cluster,
             ChunkPlacement placement,
+            WorkerLoads loads,
             SeriesContext context,
             ChunkJob job,
             int treeMergeWorkerCount) {
         this.cluster = cluster;
         this.placement = placement;
+        this.loads = loads;
         this.context = context;
         this.job = job;
         this.chunks = job.getChunks();
         this.treeMergeWorkerCount = treeMergeWorkerCount;
-        sharing = new WorkSharing(cluster, workerId -> placement.isBusyWithOthers(workerId, context));
+        // The passes of one search end at about the same time, so they do not keep a worker from helping.
+        sharing = new WorkSharing(cluster, workerId -> loads.runsOtherSearch(workerId, context));
     }
 
     /** Records the workers' speeds, and returns the number of times that a chunk was retried or hedged. */
@@ -85,12 +89,19 @@ final class ScheduledChunkJob implements Job {
         WorkerSet workers = selectWorkers(state);
         Map<Integer, Double> helperRates = Map.copyOf(sharing.getHelperRates());
         // A summary of most of a series is a new one, which the primary workers compute fastest.
- boolean repeatsSummary = job.isSummary() && 2 * candidates.size() < chunks.size();
- List<ChunkAttempt> attempts;
- try {
+        boolean repeatsSummary = job.isSummary() && 2 * candidates.size() < chunks.size();
+        List<ChunkAttempt> attempts;
+        try {
             attempts =
                     placement
-                            .assignChunks(context, chunks, candidates, workers, evictingWorkerIds, helperRates, repeatsSummary)
+                            .assignChunks(
+                                    context,
+                                    chunks,
+                                    candidates,
+                                    workers,
+                                    evictingWorkerIds,
+                                    helperRates,
+                                    repeatsSummary)
                             .stream()
                             .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
                             .filter(assignment -> !assignment.indexes().isEmpty())
@@ -141,7 +152,7 @@ final class ScheduledChunkJob implements Job {
         private final boolean isContinuation;
         private @Nullable RelayGroup relayGroup;
         private final ContentionProbe probe;
- private boolean isStraggler;
+        private boolean isStraggler;
         private long startNanos;
         /** Only a pass takes a time that depends on the rows and on the worker's speed. */
         private volatile boolean isPass;
@@ -156,7 +167,7 @@ final class ScheduledChunkJob implements Job {
             this.assignment = assignment;
             this.state = state;
             this.work = measureWork(assignment.indexes());
- probe = new ContentionProbe(cluster.client(), assignment.worker().id());
+            probe = new ContentionProbe(cluster.client(), assignment.worker().id());
         }
 
         @Override
@@ -176,20 +187,22 @@ final class ScheduledChunkJob implements Job {
             // On the executor, the requests of a wide fan-out are built and serialized in parallel.
             Executor executor = cluster.getScheduler().getExecutor();
             sharing.addAttempt(assignment, () -> Optional.ofNullable(preemptiblePassId));
- return FluentFuture.from(
-                            Futures.submitAsync(this::createRequest, executor))
+            return FluentFuture.from(Futures.submitAsync(this::createRequest, executor))
                     .transformAsync(
                             request -> {
                                 preparationNanos = clock.getNanos() - startNanos;
                                 isPass = request.getTasksCount() > 0;
                                 preemptiblePassId = request.getIsPreemptible() ? request.getPassId() : null;
                                 addBuild(request);
-                                ListenableFuture<ProcessChunksResponse> call = routeRequest(request.setQueueKey(context.getQueueKey()).build());
- if (isPass || work.includesBuild()) { placement.trackAttempt(getWorkerId(), context, call); }
- return call;
+                                ListenableFuture<ProcessChunksResponse> call =
+                                        routeRequest(request.setQueueKey(context.getQueueKey())
+                                                .build());
+                                if (isPass || work.includesBuild()) {
+                                    loads.trackAttempt(getWorkerId(), context, job, call);
+                                }
+                                return call;
                             },
                             directExecutor());
-            
         }
 
         @Override
@@ -213,8 +226,10 @@ final class ScheduledChunkJob implements Job {
                 hedgePolicy.recordCompletion(doneWork, elapsedNanos - preparationNanos);
                 addSpeedSample(doneWork, elapsedNanos);
             }
-            if (job.isSummary()) { placement.recordSummaries(Lists.transform(doneIndexes, chunks::get), getWorkerId()); }
- if (preemptiblePassId != null) {
+            if (job.isSummary()) {
+                placement.recordSummaries(Lists.transform(doneIndexes, chunks::get), getWorkerId());
+            }
+            if (preemptiblePassId != null) {
                 sharing.recordResult(
                         getWorkerId(),
                         doneIndexes.stream()
@@ -249,7 +264,7 @@ final class ScheduledChunkJob implements Job {
             }
             long delayNanos = hedgePolicy.getDelayNanos(work, state);
             delayNanos += Math.min(preparationNanos, elapsedNanos);
- delayNanos = probe.extendDelay(delayNanos, elapsedNanos, placement.countAttempts(getWorkerId()));
+            delayNanos = probe.extendDelay(delayNanos, elapsedNanos, loads.runsOtherJob(getWorkerId(), job));
             if (elapsedNanos < delayNanos) {
                 return delayNanos;
             }

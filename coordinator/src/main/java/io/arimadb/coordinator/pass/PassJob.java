@@ -21,7 +21,7 @@ final class PassJob implements ChunkJob {
     private final RequestFactory requestFactory;
     private final Handoffs handoffs;
     private final boolean isSummary;
- private final int windowLength;
+    private final int windowLength;
     private final HistoryWindow historyWindow;
     private final MergeTree tree;
     /** All chunks below this index are done. */
@@ -35,14 +35,16 @@ final class PassJob implements ChunkJob {
     PassJob(
             PassId passId,
             ChunkSequence sequence,
-            Handoffs handoffs, boolean isSummary, int windowLength,
+            Handoffs handoffs,
+            boolean isSummary,
+            int windowLength,
             HistoryWindow historyWindow,
             MergeTree tree,
             RequestFactory requestFactory) {
         this.passId = passId;
         this.sequence = sequence;
         this.handoffs = handoffs;
- this.isSummary = isSummary;
+        this.isSummary = isSummary;
         this.windowLength = windowLength;
         this.historyWindow = historyWindow;
         this.tree = tree;
@@ -51,10 +53,13 @@ final class PassJob implements ChunkJob {
 
     @Override
     public List<Chunk> getChunks() {
-        return sequence.getChunks(); }
+        return sequence.getChunks();
+    }
 
- @Override
- public boolean isSummary() { return isSummary; }
+    @Override
+    public boolean isSummary() {
+        return isSummary;
+    }
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
@@ -67,7 +72,8 @@ final class PassJob implements ChunkJob {
         return Futures.transform(
                 requestFactory.createRequest(indexes, isHeld),
                 request -> request.setPassId(passId)
-                        .setIsPreemptible(!isSummary && handoffs.isEmpty()
+                        .setIsPreemptible(!isSummary
+                                && handoffs.isEmpty()
                                 && windowLength >= getChunks().size())
                         .addAllSegmentBoundaries(tree.getSegmentBoundaries()),
                 directExecutor());

@@ -86,7 +86,10 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                                         .isEmpty()));
         PassJob job = new PassJob(
                 passId,
-                sequence, handoffs, tasks.getFirst().task().isSummary(), windowLength,
+                sequence,
+                handoffs,
+                tasks.getFirst().task().isSummary(),
+                windowLength,
                 historyWindow,
                 tree,
                 (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add, isHeld));

@@ -33,7 +33,8 @@ class PassJobTest {
         var job = new PassJob(
                 createPassId(2, 7),
                 sequence,
-                new Handoffs(List.of()), false,
+                new Handoffs(List.of()),
+                false,
                 1,
                 new HistoryWindow(_ -> false),
                 new MergeTree(),
@@ -62,7 +63,8 @@ class PassJobTest {
         var job = new PassJob(
                 createPassId(2, 7),
                 sequence,
-                new Handoffs(List.of()), false,
+                new Handoffs(List.of()),
+                false,
                 2,
                 new HistoryWindow(_ -> false),
                 new MergeTree(),

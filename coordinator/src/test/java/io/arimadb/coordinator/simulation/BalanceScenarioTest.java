@@ -1,19 +1,15 @@
 package io.arimadb.coordinator.simulation;
 
-import java.util.HashMap;
-import com.google.common.util.concurrent.Futures;
-import io.arimadb.coordinator.catalog.UserIdentity;
-import java.util.function.IntPredicate;
-import com.google.common.util.concurrent.ListenableFuture;
-import java.util.Map;
-import io.arimadb.coordinator.chunk.ChunkReference;
-import io.arimadb.coordinator.chunk.ChunkJob;
-import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.coordinator.chunk.Chunk;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkJob;
+import io.arimadb.coordinator.chunk.ChunkReference;
+import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
 import io.arimadb.coordinator.table.BlockPlacement;
@@ -21,9 +17,12 @@ import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.ValueSlice;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,35 +113,36 @@ class BalanceScenarioTest {
     }
 
     @Test
- void partOfASummaryIsRepeatedWhereItWasCachedAfterChunksHaveMoved() {
- loadTable();
- Map<Integer, Integer> earlierWorkerIds = runSummary(_ -> true);
- cluster.workers.forEach(worker -> worker.passNanosPerChunk = PASS_NANOS_PER_CHUNK * (worker.id % 3 == 0 ? 3 : 1));
- measureSearches(20);
+    void partOfASummaryIsRepeatedWhereItWasCachedAfterChunksHaveMoved() {
+        loadTable();
+        Map<Integer, Integer> earlierWorkerIds = runSummary(_ -> true);
+        cluster.workers.forEach(
+                worker -> worker.passNanosPerChunk = PASS_NANOS_PER_CHUNK * (worker.id % 3 == 0 ? 3 : 1));
+        measureSearches(20);
 
- assertThat(earlierWorkerIds).containsAllEntriesOf(runSummary(index -> index % 3 == 0));
- assertThat(runSummary(_ -> true)).isNotEqualTo(earlierWorkerIds);
- }
+        assertThat(earlierWorkerIds).containsAllEntriesOf(runSummary(index -> index % 3 == 0));
+        assertThat(runSummary(_ -> true)).isNotEqualTo(earlierWorkerIds);
+    }
 
- @Test
- void workerThatIsSlowBesideOtherSearchesIsNotHedgedButAPausedOneIs() {
- cluster.workers.forEach(worker -> worker.chunks.spareCapacity = CHUNKS_PER_WORKER);
- loadTable();
- double normalSeconds = runConcurrentSearches();
- long builtCount = sumOverWorkers(chunks -> chunks.builtChunkCount);
- SimulatedWorker worker = cluster.drawWorker();
+    @Test
+    void workerThatIsSlowBesideOtherSearchesIsNotHedgedButAPausedOneIs() {
+        cluster.workers.forEach(worker -> worker.chunks.spareCapacity = CHUNKS_PER_WORKER);
+        loadTable();
+        double normalSeconds = runConcurrentSearches();
+        long builtCount = sumOverWorkers(chunks -> chunks.builtChunkCount);
+        SimulatedWorker worker = cluster.drawWorker();
 
- worker.slowdownFactor = 3;
- runConcurrentSearches();
- assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount)).isEqualTo(builtCount);
+        worker.slowdownFactor = 3;
+        runConcurrentSearches();
+        assertThat(sumOverWorkers(chunks -> chunks.builtChunkCount)).isEqualTo(builtCount);
 
- worker.recover();
- cluster.drawWorker().pause();
- assertThat(runConcurrentSearches()).isLessThan(normalSeconds + 0.6);
- }
+        worker.recover();
+        cluster.drawWorker().pause();
+        assertThat(runConcurrentSearches()).isLessThan(normalSeconds + 0.6);
+    }
 
- @Test
- void eachChunkGetsOneSecondCopy() {
+    @Test
+    void eachChunkGetsOneSecondCopy() {
         loadTable();
         cluster.loop.runFor(Duration.ofMinutes(5));
 
@@ -188,33 +188,54 @@ class BalanceScenarioTest {
     }
 
     /** Runs a stand-in for a summary on the chunks that match {@code isSelected}, and returns their workers by index. */
- private Map<Integer, Integer> runSummary(IntPredicate isSelected) {
- var plan = leader.maintenance.getPlans().getPlan(table.getSnapshot(), "analyst", SimulatedChunkService.CHUNK_ROW_COUNT);
- List<Chunk> chunks = leader.registry.acquireChunks(table.getSnapshot(), 1, plan.stream().filter(interval -> interval.rowCount() > 0).toList());
- Map<Integer, Integer> workerIds = new HashMap<>();
- var job = leader.dispatcher.startJob(new SeriesContext(table.getSnapshot(), UserIdentity.FIRST_ADMINISTRATOR, TIMEOUT, _ -> {}), new ChunkJob() {
- @Override public List<Chunk> getChunks() { return chunks; }
+    private Map<Integer, Integer> runSummary(IntPredicate isSelected) {
+        var plan = leader.maintenance
+                .getPlans()
+                .getPlan(table.getSnapshot(), "analyst", cluster.catalog.read().getChunkRows());
+        List<Chunk> chunks = leader.registry.acquireChunks(
+                table.getSnapshot(),
+                1,
+                plan.stream().filter(interval -> interval.rowCount() > 0).toList());
+        Map<Integer, Integer> workerIds = new HashMap<>();
+        var job = leader.dispatcher.startJob(
+                new SeriesContext(table.getSnapshot(), UserIdentity.FIRST_ADMINISTRATOR, TIMEOUT, _ -> {}),
+                new ChunkJob() {
+                    @Override
+                    public List<Chunk> getChunks() {
+                        return chunks;
+                    }
 
- @Override public boolean isSummary() { return true; }
+                    @Override
+                    public boolean isSummary() {
+                        return true;
+                    }
 
- @Override public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
- var request = ProcessChunksRequest.newBuilder();
- indexes.forEach(index -> request.addItems(ChunkReference.ofWholeChunk(chunks.get(index)).createItem().setIndex(index).setRead(ValueSlice.newBuilder().setCount(1))));
- return Futures.immediateFuture(request);
- }
+                    @Override
+                    public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
+                        var request = ProcessChunksRequest.newBuilder();
+                        indexes.forEach(index -> request.addItems(ChunkReference.ofWholeChunk(chunks.get(index))
+                                .createItem()
+                                .setIndex(index)
+                                .setRead(ValueSlice.newBuilder().setCount(1))));
+                        return Futures.immediateFuture(request);
+                    }
 
- @Override public void acceptResponse(int workerId, ProcessChunksResponse response) {
- response.getResultsList().forEach(result -> workerIds.put(result.getIndex(), workerId));
- }
+                    @Override
+                    public void acceptResponse(int workerId, ProcessChunksResponse response) {
+                        response.getResultsList().forEach(result -> workerIds.put(result.getIndex(), workerId));
+                    }
 
- @Override public boolean isDone(int index) { return !isSelected.test(index) || workerIds.containsKey(index); }
- });
- cluster.loop.runUntil(job::isDone, TIMEOUT);
- leader.registry.releaseChunks(chunks);
- return workerIds;
- }
+                    @Override
+                    public boolean isDone(int index) {
+                        return !isSelected.test(index) || workerIds.containsKey(index);
+                    }
+                });
+        cluster.loop.runUntil(job::isDone, TIMEOUT);
+        leader.registry.releaseChunks(chunks);
+        return workerIds;
+    }
 
- private long sumOverWorkers(ToLongFunction<SimulatedChunkService> counter) {
+    private long sumOverWorkers(ToLongFunction<SimulatedChunkService> counter) {
         return cluster.workers.stream()
                 .map(worker -> worker.chunks)
                 .mapToLong(counter)
@@ -241,14 +262,14 @@ class BalanceScenarioTest {
     }
 
     private double runConcurrentSearches() {
- SimulatedSearch other = new SimulatedSearch(cluster, table, TIMEOUT, 0);
- other.startOn(leader);
- double seconds = runSearch();
- cluster.loop.runUntil(other::isFinished, TIMEOUT);
- return seconds;
- }
+        SimulatedSearch other = new SimulatedSearch(cluster, table, TIMEOUT, 0);
+        other.startOn(leader);
+        double seconds = runSearch();
+        cluster.loop.runUntil(other::isFinished, TIMEOUT);
+        return seconds;
+    }
 
- private double runSearch() {
+    private double runSearch() {
         long startNanos = cluster.loop.getNanos();
         SimulatedSearch search = new SimulatedSearch(cluster, table, TIMEOUT, 0);
         search.startOn(leader);
