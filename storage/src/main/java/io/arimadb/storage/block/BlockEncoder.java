@@ -10,11 +10,13 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.GridSorter;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Builds one block file from rows in key order, holding only their encoded form. The same rows give the same bytes. */
@@ -47,6 +49,45 @@ public final class BlockEncoder {
         BlockEncoder encoder = new BlockEncoder(id, rows.getColumnTypes(), keyColumnIndex);
         encoder.appendSortedRows(rows.sortByKey(keyColumnIndex));
         return encoder.finish();
+    }
+
+    /**
+     * Encodes a table of a key and one floating-point column, whose rows fill {@code grid}. This skips the column vectors.
+     *
+     * @param buffer is overwritten
+     */
+    static EncodedBlock encodeGrid(
+            BlockId id, List<ColumnType> columnTypes, int keyColumnIndex, GridSorter.Slots grid, ByteWriter buffer) {
+        int[] startRows = BlockHeader.listFullPages(grid.count());
+        long[] firstKeys = new long[startRows.length - 1];
+        Arrays.setAll(firstKeys, page -> grid.firstKey() + startRows[page] * grid.keyStep());
+        int[] pageOffsets = new int[2 * firstKeys.length + 1];
+        PageCodec pageCodec = new PageCodec();
+        buffer.clear();
+        for (int index = 0; index < 2 * firstKeys.length; index++) {
+            int page = index % firstKeys.length;
+            int count = startRows[page + 1] - startRows[page];
+            if (index / firstKeys.length == keyColumnIndex) {
+                pageCodec.encodeProgression(firstKeys[page], grid.keyStep(), buffer);
+            } else {
+                pageCodec.encodeDoubles(grid.values(), startRows[page], count, buffer);
+            }
+            Checksums.append(buffer, pageOffsets[index]);
+            pageOffsets[index + 1] = buffer.size();
+        }
+        BlockHeader header = new BlockHeader(
+                id,
+                columnTypes,
+                keyColumnIndex,
+                grid.firstKey() + (grid.count() - 1) * grid.keyStep(),
+                firstKeys,
+                startRows,
+                pageOffsets);
+        return new EncodedBlock(
+                id,
+                grid.count(),
+                header.getKeyRange(),
+                allocateFile(header).put(buffer.getBytes(), 0, buffer.size()).array());
     }
 
     /** Appends the next rows in key order. Every batch but the last has a multiple of {@link PageCodec#PAGE_ROW_COUNT} rows. */

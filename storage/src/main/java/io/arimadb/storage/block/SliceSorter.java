@@ -8,6 +8,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,11 +58,15 @@ public final class SliceSorter {
         return pairs.size();
     }
 
-    public EncodedBlock encodeBlock(BlockId id) {
+    /** {@code buffer} is scratch memory. */
+    public EncodedBlock encodeBlock(BlockId id, ByteWriter buffer) {
         IntToLongFunction keys;
         double[] values;
         if (sorter.fillSlots()) {
             GridSorter.Slots grid = sorter.getSlots();
+            if (sortsValues) {
+                return BlockEncoder.encodeGrid(id, columnTypes, keyColumnIndex, grid, buffer);
+            }
             keys = index -> grid.firstKey() + index * grid.keyStep();
             values = grid.values();
         } else {

@@ -31,6 +31,13 @@ public final class LongCodec {
         }
     }
 
+    /** Writes one frame of the values {@code firstValue + index * step}. */
+    static void encodeProgression(long firstValue, long step, ByteWriter output) {
+        output.writeByte(DELTA_FLAG);
+        output.writeSignedVarint(firstValue);
+        output.writeSignedVarint(step);
+    }
+
     /** Decodes the output of one {@link #encode} call with the same {@code count}. */
     public void decode(ByteReader input, long[] values, int offset, int count) {
         for (int start = 0; start < count; start += FRAME_SIZE) {

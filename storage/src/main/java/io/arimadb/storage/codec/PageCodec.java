@@ -51,6 +51,18 @@ public final class PageCodec {
         }
     }
 
+    /** Encodes the keys {@code firstKey + index * keyStep}. */
+    public void encodeProgression(long firstKey, long keyStep, ByteWriter output) {
+        output.writeByte(0);
+        LongCodec.encodeProgression(firstKey, keyStep, output);
+    }
+
+    /** Encodes values of a floating-point column, none of which is NULL. */
+    public void encodeDoubles(double[] values, int offset, int count, ByteWriter output) {
+        output.writeByte(0);
+        doubleCodec.encode(values, offset, count, output);
+    }
+
     /** Appends a page of {@code count} values to {@code column}. */
     public void decode(ByteReader input, int count, ColumnVector column) {
         BitSet nulls = readNulls(input, count);

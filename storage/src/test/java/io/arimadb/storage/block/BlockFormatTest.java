@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockFormatTest {
     private static final int VERSION_OFFSET = 4;
@@ -25,9 +27,10 @@ class BlockFormatTest {
             BlockHeader.decode(MemorySegment.ofArray(file)).pageOffsets();
     private final int headerSize = file.length - pageOffsets[pageOffsets.length - 1];
 
-    @Test
-    void readsVersion1Fixture() throws IOException {
-        byte[] fixture = Resources.toByteArray(Resources.getResource(BlockFormatTest.class, "version-1.block"));
+    @ParameterizedTest
+    @ValueSource(strings = {"version-1.block", "version-2.block"})
+    void readsFixture(String fileName) throws IOException {
+        byte[] fixture = Resources.toByteArray(Resources.getResource(BlockFormatTest.class, fileName));
 
         assertThat(Block.wrap(fixture).getId()).isEqualTo(SampleRows.BLOCK_ID);
         assertThat(SampleRows.readAllRows(fixture)).isEqualTo(SampleRows.toSortedLists(rows));

@@ -61,12 +61,48 @@ class SliceSorterTest {
         for (ByteReader input = new ByteReader(slices.getBytes(), 0, slices.size()); input.hasRemaining(); ) {
             sorter.addSlice(input);
         }
-        List<List<Object>> actualRows =
-                SampleRows.readAllRows(sorter.encodeBlock(SampleRows.BLOCK_ID).bytes());
+        List<List<Object>> actualRows = SampleRows.readAllRows(
+                sorter.encodeBlock(SampleRows.BLOCK_ID, slices).bytes());
 
         assertThat(Lists.transform(actualRows, row -> (Long) row.get(keyIndex))).isSorted();
         assertThat(HashMultiset.create(actualRows))
                 .isEqualTo(HashMultiset.create(
                         Lists.transform(expectedRows, row -> Lists.transform(columnIndexes, row::get))));
+    }
+
+    @Property(seed = "1", tries = 30)
+    void fullGridGivesTheRowsOfTheGeneralEncoder(@ForAll long seed) {
+        Random random = new Random(seed);
+        int keyIndex = random.nextInt(2);
+        List<ColumnType> types = new ArrayList<>(List.of(ColumnType.DOUBLE_PRECISION));
+        types.add(keyIndex, ColumnType.TIMESTAMP);
+        int rowCount = 256 * random.nextInt(1, 5) + random.nextInt(3);
+        RowBatch.Builder rows = RowBatch.builder(types);
+        for (int row = 0; row < rowCount; row++) {
+            rows.appendLong(keyIndex, 30L * row - 900);
+            rows.appendDouble(
+                    1 - keyIndex, row < 300 ? Math.rint(1000 * random.nextGaussian()) / 100 : random.nextGaussian());
+            rows.endRow();
+        }
+        EncodedBlock expected = BlockEncoder.encode(SampleRows.BLOCK_ID, rows.build(), keyIndex);
+        ByteWriter slices = new ByteWriter();
+        new BlockReader()
+                .writeSlices(
+                        Block.wrap(expected.bytes()),
+                        new int[] {1 - keyIndex},
+                        KeyRange.ALL,
+                        KeyRangeSet.EMPTY,
+                        slices);
+        GridSorter grid = new GridSorter();
+        SliceSorter sorter = new SliceSorter(grid, types, keyIndex, expected.keyRange(), rowCount);
+        for (ByteReader input = new ByteReader(slices.getBytes(), 0, slices.size()); input.hasRemaining(); ) {
+            sorter.addSlice(input);
+        }
+
+        EncodedBlock actual = sorter.encodeBlock(SampleRows.BLOCK_ID, slices);
+
+        assertThat(grid.getSlots().count()).isEqualTo(rowCount);
+        assertThat(actual.keyRange()).isEqualTo(expected.keyRange());
+        assertThat(SampleRows.readAllRows(actual.bytes())).isEqualTo(SampleRows.readAllRows(expected.bytes()));
     }
 }

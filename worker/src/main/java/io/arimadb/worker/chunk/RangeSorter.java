@@ -95,6 +95,6 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                 BlockMessages.fromMessage(range.getKeys()),
                 range.getRowCount());
         slices.decodeParts(scratch.output(), range.getRowCount(), sorter::addSlice);
-        return sorter.encodeBlock(BlockMessages.fromMessage(range.getBlockId()));
+        return sorter.encodeBlock(BlockMessages.fromMessage(range.getBlockId()), scratch.output());
     }
 }
