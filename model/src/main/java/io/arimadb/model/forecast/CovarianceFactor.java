@@ -84,7 +84,13 @@ final class CovarianceFactor {
         }
     }
 
-    /** Householder reflections leave each row with elements in at most one more column than the rows before it. */
+    /** Leaves only as many columns as the matrix's rank. */
+ void reduceRank() {
+   triangularize();
+   columns.removeIf(column -> computeSquaredNorm(column) < NEGLIGIBLE_VARIANCE);
+ }
+
+ /** Householder reflections leave each row with elements in at most one more column than the rows before it. */
     private void triangularize() {
         int rank = 0;
         for (int row = 0; row < rowCount; row++) {
@@ -101,9 +107,13 @@ final class CovarianceFactor {
     }
 
     static double computeSquaredNorm(double[] vector) {
-        ArrayRealVector wrapped = new ArrayRealVector(vector, false);
-        return wrapped.dotProduct(wrapped);
-    }
+        return sumProducts(vector, vector, vector.length); }
+
+ static double sumProducts(double[] first, double[] second, int count) {
+   double sum = 0;
+   for (int i = 0; i < count; i++) { sum += first[i] * second[i]; }
+   return sum;
+ }
 
     static void addScaled(double[] target, double scale, double[] source) {
         if (scale != 0) {

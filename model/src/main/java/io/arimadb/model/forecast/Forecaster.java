@@ -66,7 +66,7 @@ public final class Forecaster {
                     TailResiduals.readWindow(model, values, values.getRowCount(), model.lastResiduals())
                             .estimateVariance(MAX_STEP_COUNT));
         }
-        RecentReadings recent = RecentReadings.readForModel(series, values.getRowCount(), model);
+        RecentReadings recent = RecentReadings.readEnd(series, model);
         if (!recent.hasGaps()) {
             return new EndState(
                     null,
