@@ -1,5 +1,7 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.series.ChunkValues;
+
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.kernel.Program.Filter;
@@ -9,9 +11,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Executes any program on a chunk's lanes with the Vector API, one filter or product at a time. */
 record VectorKernel(Program program) implements Kernel {
-    static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() <= LANE_COUNT
-            ? DoubleVector.SPECIES_PREFERRED
-            : DoubleVector.SPECIES_512;
+    static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
 
     @Override
     public void runTile(double[] weights, SignalBuffer signals, int stepCount, double[] laneSums) {

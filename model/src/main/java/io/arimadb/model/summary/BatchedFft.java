@@ -1,5 +1,7 @@
 package io.arimadb.model.summary;
 
+import io.arimadb.model.series.ChunkValues;
+
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import java.util.Map;
@@ -16,9 +18,7 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class BatchedFft {
     static final int STRIDE = 2 * LANE_COUNT;
-    static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED.length() > LANE_COUNT
-            ? DoubleVector.SPECIES_512
-            : DoubleVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
 
     private static final int CACHED_LENGTH = 256;
     /** The cosine and the sine of three factors. */

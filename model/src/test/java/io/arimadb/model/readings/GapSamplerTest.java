@@ -1,6 +1,7 @@
 package io.arimadb.model.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.FitOptions;
@@ -211,6 +212,9 @@ class GapSamplerTest {
     }
 
     @Test
+ void theWarmUpCompletes() { assertThatNoException().isThrownBy(DrawWarmUp::runRounds); }
+
+ @Test
     void statisticsCountOnlyTheReadings() {
         double[] values = Process.NEGATIVE_AR.generateValues(ROW_COUNT, 1);
 
