@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.model.kernel.KernelWarmUp;
+import io.arimadb.model.readings.DrawWarmUp;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.worker.chunk.ChunkStore;
@@ -49,7 +50,8 @@ final class WorkerWarmUp implements AutoCloseable {
                         "Kernel",
                         MIN_BLOCK_BYTES,
                         () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait)),
-                startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
+                startStep("Draw", MIN_BLOCK_BYTES, () -> DrawWarmUp.runRounds(idleWait)),
+startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
                 startStep(
                         "Redistribution",
                         MIN_REDISTRIBUTION_BLOCK_BYTES,

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.hipparchus.linear.ArrayRealVector;
 
 /**
  * A covariance matrix as the sum of the outer products of some columns. Each missing reading adds one column, and later
@@ -85,12 +84,12 @@ final class CovarianceFactor {
     }
 
     /** Leaves only as many columns as the matrix's rank. */
- void reduceRank() {
-   triangularize();
-   columns.removeIf(column -> computeSquaredNorm(column) < NEGLIGIBLE_VARIANCE);
- }
+    void reduceRank() {
+        triangularize();
+        columns.removeIf(column -> computeSquaredNorm(column) < NEGLIGIBLE_VARIANCE);
+    }
 
- /** Householder reflections leave each row with elements in at most one more column than the rows before it. */
+    /** Householder reflections leave each row with elements in at most one more column than the rows before it. */
     private void triangularize() {
         int rank = 0;
         for (int row = 0; row < rowCount; row++) {
@@ -107,13 +106,16 @@ final class CovarianceFactor {
     }
 
     static double computeSquaredNorm(double[] vector) {
-        return sumProducts(vector, vector, vector.length); }
+        return sumProducts(vector, vector, vector.length);
+    }
 
- static double sumProducts(double[] first, double[] second, int count) {
-   double sum = 0;
-   for (int i = 0; i < count; i++) { sum += first[i] * second[i]; }
-   return sum;
- }
+    static double sumProducts(double[] first, double[] second, int count) {
+        double sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += first[i] * second[i];
+        }
+        return sum;
+    }
 
     static void addScaled(double[] target, double scale, double[] source) {
         if (scale != 0) {

@@ -1,8 +1,7 @@
 package io.arimadb.model.forecast;
 
-import java.util.ArrayList;
-
 import io.arimadb.common.Blocking;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,12 +18,12 @@ final class KalmanFilter {
     private static final int MAX_FACTOR_ELEMENT_COUNT = 1 << 22;
 
     /** A longer state can have more columns than a block has rows, and {@link #limitWork} drops columns row by row. */
- private static final int MAX_SKIPPING_STATE_LENGTH = 16;
+    private static final int MAX_SKIPPING_STATE_LENGTH = 16;
 
- private static final int MIN_BLOCK_LENGTH = 16;
- private static final int MAX_BLOCK_LENGTH = 512;
+    private static final int MIN_BLOCK_LENGTH = 16;
+    private static final int MAX_BLOCK_LENGTH = 512;
 
- private final ModelEquation equation;
+    private final ModelEquation equation;
     private final CovarianceFactor covariance;
 
     /** A ring buffer that starts at {@link #head}, as do the columns of the covariance. */
@@ -120,25 +119,29 @@ final class KalmanFilter {
     }
 
     /**
-  * Moves past the rows from {@code start} up to {@code end} without computing their residuals, if that is faster than {@link
-  * #consumeValue}. Returns the next row to consume.
-  */
- int skipRows(double[] values, int start, int end) {
-   int row = start;
-   while (row < end && state.length <= MAX_SKIPPING_STATE_LENGTH) {
-     int blockEnd = row;
-     while (blockEnd < Math.min(end, row + MAX_BLOCK_LENGTH) && !Double.isNaN(values[blockEnd])) { blockEnd++; }
-     if (blockEnd - row >= MIN_BLOCK_LENGTH) {
-        consumeBlock(values, row, blockEnd - row);
-        row = blockEnd;
-     } else {
-        do { consumeValue(values[row++]); } while (row < blockEnd);
-     }
-   }
-   return row;
- }
+     * Moves past the rows from {@code start} up to {@code end} without computing their residuals, if that is faster than {@link
+     * #consumeValue}. Returns the next row to consume.
+     */
+    int skipRows(double[] values, int start, int end) {
+        int row = start;
+        while (row < end && state.length <= MAX_SKIPPING_STATE_LENGTH) {
+            int blockEnd = row;
+            while (blockEnd < Math.min(end, row + MAX_BLOCK_LENGTH) && !Double.isNaN(values[blockEnd])) {
+                blockEnd++;
+            }
+            if (blockEnd - row >= MIN_BLOCK_LENGTH) {
+                consumeBlock(values, row, blockEnd - row);
+                row = blockEnd;
+            } else {
+                do {
+                    consumeValue(values[row++]);
+                } while (row < blockEnd);
+            }
+        }
+        return row;
+    }
 
- /** Returns the state, with the variance that its error adds to each of the next {@code stepCount} forecasts. */
+    /** Returns the state, with the variance that its error adds to each of the next {@code stepCount} forecasts. */
     FilteredState getState(int stepCount) {
         double[] variances = new double[stepCount];
         for (double[] column : covariance.getColumns()) {
@@ -151,57 +154,66 @@ final class KalmanFilter {
     }
 
     /**
-  * The recurrence's residuals are linear in the state's error, which a regression on each column's residuals thus estimates. A
-  * vector has those {@code count} residuals, the error's prior, and the final state. Gram-Schmidt on the first two parts solves the
-  * regression, and leaves the updated columns and state in the third.
-  */
- private void consumeBlock(double[] values, int start, int count) {
-   Blocking.checkInterrupted();
-   covariance.reduceRank();
-   List<double[]> columns = covariance.getColumns();
-   int stateOffset = count + columns.size();
-   double[] readings = new double[count + state.length];
-   System.arraycopy(values, start, readings, 0, count);
-   double[] inputs = new double[readings.length];
-   for (int row = 0; row < inputs.length; row++) {
-      inputs[row] = (row < count ? readings[row] - equation.intercept() : 0) + equation.valuePolynomial().applyToPast(readings, row);
-   }
-   List<double[]> basis = new ArrayList<>();
-   for (int j = 0; j <= columns.size(); j++) {
-      boolean isState = j == columns.size();
-      double[] ring = isState ? state : columns.get(j);
-      double[] vector = runRecurrence(ring, isState ? inputs : new double[inputs.length], count, stateOffset);
-      if (!isState) { vector[count + j] = 1; }
-      for (double[] unit : basis) {
-         CovarianceFactor.addScaled(vector, -CovarianceFactor.sumProducts(vector, unit, stateOffset), unit);
-      }
-      double scale = isState ? 1 : 1 / Math.sqrt(CovarianceFactor.sumProducts(vector, vector, stateOffset));
-      for (int i = 0; i < vector.length; i++) { vector[i] *= scale; }
-      basis.add(vector);
-      System.arraycopy(vector, stateOffset, ring, 0, ring.length);
-   }
-   head = 0;
- }
+     * The recurrence's residuals are linear in the state's error, which a regression on each column's residuals thus estimates. A
+     * vector has those {@code count} residuals, the error's prior, and the final state. Gram-Schmidt on the first two parts solves the
+     * regression, and leaves the updated columns and state in the third.
+     */
+    private void consumeBlock(double[] values, int start, int count) {
+        Blocking.checkInterrupted();
+        covariance.reduceRank();
+        List<double[]> columns = covariance.getColumns();
+        int stateOffset = count + columns.size();
+        double[] readings = new double[count + state.length];
+        System.arraycopy(values, start, readings, 0, count);
+        double[] inputs = new double[readings.length];
+        for (int row = 0; row < inputs.length; row++) {
+            inputs[row] = (row < count ? readings[row] - equation.intercept() : 0)
+                    + equation.valuePolynomial().applyToPast(readings, row);
+        }
+        List<double[]> basis = new ArrayList<>();
+        for (int j = 0; j <= columns.size(); j++) {
+            boolean isState = j == columns.size();
+            double[] ring = isState ? state : columns.get(j);
+            double[] vector = runRecurrence(ring, isState ? inputs : new double[inputs.length], count, stateOffset);
+            if (!isState) {
+                vector[count + j] = 1;
+            }
+            for (double[] unit : basis) {
+                CovarianceFactor.addScaled(vector, -CovarianceFactor.sumProducts(vector, unit, stateOffset), unit);
+            }
+            double scale = isState ? 1 : 1 / Math.sqrt(CovarianceFactor.sumProducts(vector, vector, stateOffset));
+            for (int i = 0; i < vector.length; i++) {
+                vector[i] *= scale;
+            }
+            basis.add(vector);
+            System.arraycopy(vector, stateOffset, ring, 0, ring.length);
+        }
+        head = 0;
+    }
 
- /**
-  * Returns {@code count} residuals from the state {@code ring}, and at {@code stateOffset} the state after them.
-  *
-  * @param inputs the value polynomial's output for those rows and one state's length more. Overwritten
-  */
- private double[] runRecurrence(double[] ring, double[] inputs, int count, int stateOffset) {
-   for (int i = 0; i < ring.length; i++) { inputs[i] -= ring[(head + i) % ring.length]; }
-   double[] vector = new double[stateOffset + ring.length];
-   for (int row = 0; row < count; row++) {
-      vector[row] = inputs[row] - equation.residualPolynomial().applyToPast(vector, row);
-   }
-   for (int i = 0; i < ring.length; i++) {
-      inputs[count + i] -= equation.residualPolynomial().applyToPast(vector, count + i);
-   }
-   for (int i = 0; i < ring.length; i++) { vector[stateOffset + i] = -inputs[count + i]; }
-   return vector;
- }
+    /**
+     * Returns {@code count} residuals from the state {@code ring}, and at {@code stateOffset} the state after them.
+     *
+     * @param inputs the value polynomial's output for those rows and one state's length more. Overwritten
+     */
+    private double[] runRecurrence(double[] ring, double[] inputs, int count, int stateOffset) {
+        for (int i = 0; i < ring.length; i++) {
+            inputs[i] -= ring[(head + i) % ring.length];
+        }
+        double[] vector = new double[stateOffset + ring.length];
+        for (int row = 0; row < count; row++) {
+            vector[row] = inputs[row] - equation.residualPolynomial().applyToPast(vector, row);
+        }
+        for (int i = 0; i < ring.length; i++) {
+            inputs[count + i] -= equation.residualPolynomial().applyToPast(vector, count + i);
+        }
+        for (int i = 0; i < ring.length; i++) {
+            vector[stateOffset + i] = -inputs[count + i];
+        }
+        return vector;
+    }
 
- private double[] unroll(double[] ring, int stepCount) {
+    private double[] unroll(double[] ring, int stepCount) {
         double[] elements = new double[Math.min(ring.length, stepCount)];
         Arrays.setAll(elements, i -> ring[(head + i) % ring.length]);
         return elements;

@@ -1,15 +1,14 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.readings.GapLayout;
-import io.arimadb.model.readings.KeyRuns;
-import io.arimadb.model.series.ChunkedSeries;
-import io.arimadb.model.series.StatisticKey;
-
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.readings.GapFill;
+import io.arimadb.model.readings.GapLayout;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 
 /**
@@ -20,70 +19,80 @@ import java.util.Arrays;
  */
 record RecentReadings(double[] values, boolean startsSeries) {
     private static final int MAX_LENGTH = 1 << 20;
-private static final int SHORT_READING_COUNT = 1 << 13;
+    private static final int SHORT_READING_COUNT = 1 << 13;
 
     /** The last 10,000 rows of a weekly model of half hours are filtered at full rank, however many are missing. */
     private static final long OPERATION_COUNT = 1L << 31;
 
     /** The readings without their gaps' rows. The arrays are never changed. */
- private record Tail(KeyRuns keys, double[] values, boolean startsSeries) {
-   RecentReadings markGaps(TimeGrid grid, int period) {
-     GapLayout layout = new GapLayout(keys, grid, GapFill.createMarking(period), null);
-     double[] marked = Arrays.copyOf(values, layout.getRowCount());
-     layout.insertRows(marked);
-     return new RecentReadings(marked, startsSeries);
-   }
- }
+    private record Tail(KeyRuns keys, double[] values, boolean startsSeries) {
+        RecentReadings markGaps(TimeGrid grid, int period) {
+            GapLayout layout = new GapLayout(keys, grid, GapFill.createMarking(period), null);
+            double[] marked = Arrays.copyOf(values, layout.getRowCount());
+            layout.insertRows(marked);
+            return new RecentReadings(marked, startsSeries);
+        }
+    }
 
- private record TailKey(int readingCount, TimeGrid grid, int period) implements StatisticKey {
-   @Override
-   public long estimateBytes() { return (long) readingCount * (Double.BYTES + Long.BYTES + Integer.BYTES); }
- }
+    private record TailKey(int readingCount, TimeGrid grid, int period) implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return (long) readingCount * (Double.BYTES + Long.BYTES + Integer.BYTES);
+        }
+    }
 
- /** Reads up to {@code readingCount} readings before {@code endRowIndex}; fewer if their gaps are very long. */
- static RecentReadings read(TimedSeries series, long endRowIndex, int readingCount, int period) {
-   int count = (int) Math.min(readingCount, endRowIndex);
-   return series.hasGaps() && count > 0
-      ? readTail(series, endRowIndex, count, period).markGaps(series.getPlan().grid(), period)
-      : new RecentReadings(series.getValues().readValues(endRowIndex - count, count), count == endRowIndex);
- }
+    /** Reads up to {@code readingCount} readings before {@code endRowIndex}; fewer if their gaps are very long. */
+    static RecentReadings read(TimedSeries series, long endRowIndex, int readingCount, int period) {
+        int count = (int) Math.min(readingCount, endRowIndex);
+        return series.hasGaps() && count > 0
+                ? readTail(series, endRowIndex, count, period)
+                        .markGaps(series.getPlan().grid(), period)
+                : new RecentReadings(series.getValues().readValues(endRowIndex - count, count), count == endRowIndex);
+    }
 
- /** As {@link #readForModel} at the end of a series with gaps. Its fits share a short and a long read. */
- static RecentReadings readEnd(TimedSeries series, FittedModel model) {
-   ChunkedSeries values = series.getValues();
-   int count = countReadings(model);
-   int sharedCount = count <= SHORT_READING_COUNT ? SHORT_READING_COUNT : ModelEquation.MAX_WARM_UP_LENGTH + ResidualWindow.getCapacity(model);
-   TailKey key = new TailKey((int) Math.min(sharedCount, values.getRowCount()), series.getPlan().grid(), Forecaster.getPeriod(model));
-   return values.memoize(key, Tail.class, () -> readTail(series, values.getRowCount(), key.readingCount, key.period))
-       .markGaps(key.grid, key.period).keepLastReadings(count);
- }
+    /** As {@link #readForModel} at the end of a series with gaps. Its fits share a short and a long read. */
+    static RecentReadings readEnd(TimedSeries series, FittedModel model) {
+        ChunkedSeries values = series.getValues();
+        int count = countReadings(model);
+        int sharedCount = count <= SHORT_READING_COUNT
+                ? SHORT_READING_COUNT
+                : ModelEquation.MAX_WARM_UP_LENGTH + ResidualWindow.getCapacity(model);
+        TailKey key = new TailKey(
+                (int) Math.min(sharedCount, values.getRowCount()),
+                series.getPlan().grid(),
+                Forecaster.getPeriod(model));
+        return values.memoize(
+                        key, Tail.class, () -> readTail(series, values.getRowCount(), key.readingCount, key.period))
+                .markGaps(key.grid, key.period)
+                .keepLastReadings(count);
+    }
 
- private static Tail readTail(TimedSeries series, long endRowIndex, int count, int period) {
-   long[] keys = series.readKeys(endRowIndex - count, count);
-   TimeGrid grid = series.getPlan().grid();
-   GapFill fill = GapFill.createMarking(period);
-   int start = count - 1;
-   for (long length = 1; start > 0 && length < MAX_LENGTH; start--) {
-       length += 1 + fill.getLength(grid.countMissing(keys[start - 1], keys[start]));
-   }
-   double[] values = series.getValues().readValues(endRowIndex - count + start, count - start);
-   Readings readings = new Readings(Arrays.copyOfRange(keys, start, count), values, values.length);
-   return new Tail(KeyRuns.of(readings), values, values.length == endRowIndex);
- }
+    private static Tail readTail(TimedSeries series, long endRowIndex, int count, int period) {
+        long[] keys = series.readKeys(endRowIndex - count, count);
+        TimeGrid grid = series.getPlan().grid();
+        GapFill fill = GapFill.createMarking(period);
+        int start = count - 1;
+        for (long length = 1; start > 0 && length < MAX_LENGTH; start--) {
+            length += 1 + fill.getLength(grid.countMissing(keys[start - 1], keys[start]));
+        }
+        double[] values = series.getValues().readValues(endRowIndex - count + start, count - start);
+        Readings readings = new Readings(Arrays.copyOfRange(keys, start, count), values, values.length);
+        return new Tail(KeyRuns.of(readings), values, values.length == endRowIndex);
+    }
 
- private RecentReadings keepLastReadings(int readingCount) {
-   int start = findLastReadings(readingCount);
-   return start == 0 ? this : new RecentReadings(Arrays.copyOfRange(values, start, values.length), false);
- }
+    private RecentReadings keepLastReadings(int readingCount) {
+        int start = findLastReadings(readingCount);
+        return start == 0 ? this : new RecentReadings(Arrays.copyOfRange(values, start, values.length), false);
+    }
 
- /** Returns the row of the first of the last {@code readingCount} readings, or 0. */
- private int findLastReadings(int readingCount) {
-   int start = values.length;
-   for (int count = 0; start > 0 && count < readingCount; ) {
-     count += Double.isNaN(values[--start]) ? 0 : 1;
-   }
-   return start;
- }
+    /** Returns the row of the first of the last {@code readingCount} readings, or 0. */
+    private int findLastReadings(int readingCount) {
+        int start = values.length;
+        for (int count = 0; start > 0 && count < readingCount; ) {
+            count += Double.isNaN(values[--start]) ? 0 : 1;
+        }
+        return start;
+    }
 
     /** Reads as many readings as the forecasts of {@code model} and their intervals depend on. */
     static RecentReadings readForModel(TimedSeries series, long endRowIndex, FittedModel model) {
@@ -111,8 +120,11 @@ private static final int SHORT_READING_COUNT = 1 << 13;
         KalmanFilter filter = KalmanFilter.condition(
                 equation, values, !startsSeries && equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH);
         ResidualWindow residuals = new ResidualWindow(model);
-        int row = filter.skipRows(values, model.order().getConditioningRowCount(), findLastReadings(ResidualWindow.getCapacity(model)));
- for (; row < values.length; row++) { filter.limitWork(OPERATION_COUNT, values.length - row); residuals.addResidual(filter.consumeValue(values[row]));
+        int row = filter.skipRows(
+                values, model.order().getConditioningRowCount(), findLastReadings(ResidualWindow.getCapacity(model)));
+        for (; row < values.length; row++) {
+            filter.limitWork(OPERATION_COUNT, values.length - row);
+            residuals.addResidual(filter.consumeValue(values[row]));
         }
         return new ForecastOrigin(filter, residuals);
     }

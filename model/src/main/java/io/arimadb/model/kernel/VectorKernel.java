@@ -1,11 +1,10 @@
 package io.arimadb.model.kernel;
 
-import io.arimadb.model.series.ChunkValues;
-
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.kernel.Program.Filter;
 import io.arimadb.model.kernel.Program.Product;
+import io.arimadb.model.series.ChunkValues;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 

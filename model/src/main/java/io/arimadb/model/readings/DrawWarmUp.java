@@ -1,8 +1,10 @@
 package io.arimadb.model.readings;
 
+import io.arimadb.model.kernel.KernelWarmUp;
+
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Gets the code of the draws compiled before a search waits for it. Its vector loop is very slow until then. */
 public final class DrawWarmUp {
@@ -14,8 +16,8 @@ public final class DrawWarmUp {
 
     private DrawWarmUp() {}
 
-    /** Draws isolated readings and whole days of a series with level shifts. */
-    public static void runRounds() {
+    /** Draws isolated readings and whole days of a series with level shifts. Each round starts with {@code idleWait}. */
+ public static void runRounds(KernelWarmUp.IdleWait idleWait) throws InterruptedException {
         TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
         GapFill fill = GapFill.createDrawing(Seasons.NONE, Long.MAX_VALUE);
         SplittableRandom random = new SplittableRandom(0);
@@ -23,6 +25,7 @@ public final class DrawWarmUp {
         Arrays.setAll(series, row -> series[row] + row / FEEDER_LENGTH % 2 * 10);
         double[] values = new double[ROW_COUNT];
         for (int round = 0; round < ROUND_COUNT; round++) {
+            idleWait.waitUntilIdle();
             System.arraycopy(series, 0, values, 0, ROW_COUNT);
             int gapLength = round % 2 == 0 ? 1 : DAY_LENGTH;
             for (int gap = 0; gap < MISSING_SHARE * ROW_COUNT / gapLength; gap++) {

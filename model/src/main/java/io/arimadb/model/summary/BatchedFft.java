@@ -1,9 +1,8 @@
 package io.arimadb.model.summary;
 
-import io.arimadb.model.series.ChunkValues;
-
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import io.arimadb.model.series.ChunkValues;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import jdk.incubator.vector.DoubleVector;

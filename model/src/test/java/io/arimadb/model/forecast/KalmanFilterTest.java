@@ -1,12 +1,12 @@
 package io.arimadb.model.forecast;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
-
-import static org.assertj.core.api.Assertions.within;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KalmanFilterTest {
     /** The MA polynomials have no root, a fast one, one at 1, and two near 1 with a state that is longer than the AR part. */
@@ -18,9 +18,11 @@ class KalmanFilterTest {
         SplittableRandom random = new SplittableRandom(1);
         double[] uniform = random.doubles(5000).toArray();
         double[] values = new double[uniform.length];
-        Arrays.setAll(values, row -> uniform[row / runLength] < missingShare ? Double.NaN : 100 + random.nextGaussian());
+        Arrays.setAll(
+                values, row -> uniform[row / runLength] < missingShare ? Double.NaN : 100 + random.nextGaussian());
         for (double[] ma : MA_POLYNOMIALS) {
-            ModelEquation equation = new ModelEquation(new SparsePolynomial(new double[] {1, -1.5, 0.5}), new SparsePolynomial(ma), 0.01);
+            ModelEquation equation = new ModelEquation(
+                    new SparsePolynomial(new double[] {1, -1.5, 0.5}), new SparsePolynomial(ma), 0.01);
             KalmanFilter expected = KalmanFilter.condition(equation, values, hasUnknownResiduals);
             Arrays.stream(values, 2, values.length).forEach(expected::consumeValue);
             KalmanFilter filter = KalmanFilter.condition(equation, values, hasUnknownResiduals);
@@ -29,7 +31,8 @@ class KalmanFilterTest {
 
             for (double value : new double[] {101, Double.NaN, 99, 100, 102, 98, 100}) {
                 double residual = expected.consumeValue(value);
-                assertThat(filter.consumeValue(value)).isCloseTo(residual, within(1e-7 * (Double.isNaN(residual) ? 1 : 1 + Math.abs(residual))));
+                assertThat(filter.consumeValue(value))
+                        .isCloseTo(residual, within(1e-7 * (Double.isNaN(residual) ? 1 : 1 + Math.abs(residual))));
             }
         }
     }

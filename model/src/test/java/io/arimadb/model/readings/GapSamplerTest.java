@@ -1,7 +1,6 @@
 package io.arimadb.model.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.FitOptions;
@@ -14,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -212,9 +212,15 @@ class GapSamplerTest {
     }
 
     @Test
- void theWarmUpCompletes() { assertThatNoException().isThrownBy(DrawWarmUp::runRounds); }
+    void theWarmUpPausesBetweenItsRounds() throws InterruptedException {
+        AtomicInteger pauseCount = new AtomicInteger();
 
- @Test
+        DrawWarmUp.runRounds(pauseCount::incrementAndGet);
+
+        assertThat(pauseCount).hasValueGreaterThan(1);
+    }
+
+    @Test
     void statisticsCountOnlyTheReadings() {
         double[] values = Process.NEGATIVE_AR.generateValues(ROW_COUNT, 1);
 
