@@ -51,7 +51,7 @@ final class WorkerWarmUp implements AutoCloseable {
                         MIN_BLOCK_BYTES,
                         () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait)),
                 startStep("Draw", MIN_BLOCK_BYTES, () -> DrawWarmUp.runRounds(idleWait)),
-startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
+                startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
                 startStep(
                         "Redistribution",
                         MIN_REDISTRIBUTION_BLOCK_BYTES,

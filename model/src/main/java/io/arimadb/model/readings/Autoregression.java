@@ -11,6 +11,8 @@ import java.util.function.IntToDoubleFunction;
  * @param deviation the root mean square of the residuals. The error of the weights adds the variance that it lacks
  */
 record Autoregression(int[] lags, double[] weights, double intercept, double deviation) {
+    private static final int MIN_TOEPLITZ_LENGTH = 8;
+
     /** Requires the sums of nearly centered values, with more equations than lags. Overwrites their products. */
     static Autoregression fit(LaggedSums sums, int[] lags) {
         int equationCount = sums.equationCount();
@@ -78,7 +80,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         int[] firstColumns = findFirstColumns(missingRows);
         ProfileCholesky precision = new ProfileCholesky(firstColumns);
         double[] steps = new double[missingRows.length];
-        for (int i = 0; i < steps.length; i++) {
+        for (int i = 0, toeplitzEnd = 0; i < steps.length; i++) {
             int row = missingRows[i];
             if (row < maxLag) {
                 continue;
@@ -87,6 +89,15 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
             steps[i] = residualCount > maxLag
                     ? offset - filterSymmetrically(values, row, weightProducts, distances)
                     : -computeLastGradient(values, count, row);
+            if (firstColumns[i] == i) {
+                toeplitzEnd = findToeplitzEnd(missingRows, i, count);
+                if (toeplitzEnd > i) {
+                    precision.factorizeToeplitz(i, toeplitzEnd, weightProducts);
+                }
+            }
+            if (i < toeplitzEnd) {
+                continue;
+            }
             for (int j = i; j >= firstColumns[i] && missingRows[j] >= maxLag; j--) {
                 int distance = row - missingRows[j];
                 precision.addEntry(
@@ -96,8 +107,8 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
                                 ? weightProducts[distance]
                                 : WindowSums.sumProducts(polynomial, distance, 0, residualCount));
             }
+            precision.factorizeRows(i, i + 1);
         }
-        precision.factorize();
         precision.solveLower(steps);
         for (int i = 0; i < steps.length; i++) {
             steps[i] += deviation * noise.applyAsDouble(i);
@@ -128,6 +139,17 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
             gradient += weights[k] * residual;
         }
         return gradient;
+    }
+
+    /** Returns the end of the run of missing rows from index {@code start} that have all their residuals, if it is long enough to pay. */
+    private int findToeplitzEnd(int[] missingRows, int start, int count) {
+        int end = start;
+        while (end < missingRows.length
+                && missingRows[end] - missingRows[start] == end - start
+                && count - missingRows[end] > getMaxLag()) {
+            end++;
+        }
+        return end - start >= MIN_TOEPLITZ_LENGTH ? end : start;
     }
 
     private int[] findFirstColumns(int[] missingRows) {

@@ -1,7 +1,6 @@
 package io.arimadb.model.readings;
 
 import io.arimadb.model.kernel.KernelWarmUp;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,7 +16,7 @@ public final class DrawWarmUp {
     private DrawWarmUp() {}
 
     /** Draws isolated readings and whole days of a series with level shifts. Each round starts with {@code idleWait}. */
- public static void runRounds(KernelWarmUp.IdleWait idleWait) throws InterruptedException {
+    public static void runRounds(KernelWarmUp.IdleWait idleWait) throws InterruptedException {
         TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
         GapFill fill = GapFill.createDrawing(Seasons.NONE, Long.MAX_VALUE);
         SplittableRandom random = new SplittableRandom(0);

@@ -33,8 +33,41 @@ final class ProfileCholesky {
         entries[rowOffsets[row] + column] += addend;
     }
 
+    /**
+     * Sets and factorizes the rows from {@code start} up to {@code end} with the Schur algorithm, whose cost is that of their entries.
+     * They must be a positive definite Toeplitz matrix, with no column before {@code start}.
+     *
+     * @param diagonals the entry at each distance from the main diagonal, within the profile
+     */
+    void factorizeToeplitz(int start, int end, double[] diagonals) {
+        int width = Math.min(diagonals.length, end - start);
+        double[] column = new double[width];
+        double[] remainder = new double[width + 1];
+        double scale = 1 / Math.sqrt(diagonals[0]);
+        for (int i = 0; i < width; i++) {
+            column[i] = scale * diagonals[i];
+            remainder[i] = column[i];
+        }
+        for (int pivot = start; pivot < end; pivot++) {
+            double reflection = remainder[1] / column[0];
+            double cosine = Math.sqrt((1 - reflection) * (1 + reflection));
+            double secant = 1 / cosine;
+            for (int i = 0; i < Math.min(width, end - pivot); i++) {
+                entries[rowOffsets[pivot + i] + pivot] = column[i];
+                column[i] = (column[i] - reflection * remainder[i + 1]) * secant;
+                remainder[i] = cosine * remainder[i + 1] - reflection * column[i];
+            }
+            entries[rowOffsets[pivot] + pivot] = 1 / entries[rowOffsets[pivot] + pivot];
+        }
+    }
+
     void factorize() {
-        for (int row = 0; row < firstColumns.length; row++) {
+        factorizeRows(0, firstColumns.length);
+    }
+
+    /** Requires that the earlier rows are factorized. */
+    void factorizeRows(int start, int end) {
+        for (int row = start; row < end; row++) {
             int offset = rowOffsets[row];
             for (int column = firstColumns[row]; column <= row; column++) {
                 int otherOffset = rowOffsets[column];
