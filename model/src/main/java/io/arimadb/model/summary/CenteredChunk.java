@@ -53,9 +53,10 @@ final class CenteredChunk {
         return values;
     }
 
-    /** Returns {@code length} values in row order: {@code historyCount} rows of history, the chunk's rows, and zeros. */
-    double[] readAllRows(int historyCount, int length) {
-        double[] rows = new double[length];
+    /** Writes {@code length} values to {@code rows} in row order: {@code historyCount} rows of history, the chunk's rows, and zeros. */
+    void readAllRows(int historyCount, int length, double[] rows) {
+        Arrays.fill(rows, 0, historyCount + Math.clamp(firstRow, -historyCount, 0), 0);
+        Arrays.fill(rows, historyCount + endRow, length, 0);
         copyRows(Math.max(-historyCount, firstRow), 0, rows, historyCount);
         double[] tile = new double[Math.min(TILE_LENGTH, laneLength) * LANE_COUNT];
         for (int step = 0; step < laneLength; step += TILE_LENGTH) {
@@ -66,7 +67,6 @@ final class CenteredChunk {
             }
         }
         copyRows(laneLength * LANE_COUNT, endRow, rows, historyCount);
-        return rows;
     }
 
     /** Writes {@code stepCount} steps of the interleaved lanes to the start of {@code target}. */

@@ -1,8 +1,13 @@
 package io.arimadb.model.summary;
 
+import java.util.function.UnaryOperator;
+import java.util.Arrays;
+
 import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkValues;
 import java.lang.foreign.Arena;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 
 /**
  * Computes {@code sum w[t] w[t - k]} over the rows {@code t} of a chunk, for each lag {@code 0 <= k < lagCount}. One more
@@ -17,29 +22,59 @@ final class LaggedProducts {
 
     private static final int MIN_BLOCK_LENGTH = 128;
 
+    /**
+     * The buffers for 2^18 lags take 20 MB, and allocating them for each chunk costs a one-core worker as much as the
+     * transforms. The reference is weak, because no reservation covers them between requests.
+     */
+    private static final ThreadLocal<WeakReference<Buffers>> BUFFERS = ThreadLocal.withInitial(() -> new WeakReference<>(null));
+
+    private static final class Buffers {
+        final BlockTransform transform;
+        final double[] rows;
+        final double[][] spectra;
+        final double[] correlation;
+
+        Buffers(BlockTransform transform, int rowCount) {
+            this.transform = transform;
+            rows = new double[rowCount];
+            spectra = new double[][] {transform.createSpectrum(), transform.createSpectrum()};
+            correlation = transform.createSpectrum();
+        }
+    }
+
     private LaggedProducts() {}
 
-    static double[] compute(CenteredChunk chunk, int lagCount) {
+static double[] compute(CenteredChunk chunk, int lagCount) {
+        return compute(chunk, lagCount, sums -> Arrays.copyOf(sums, lagCount + 1));
+    }
+
+    /** Returns the result of {@code copier} for an array that starts with the sums, and is reused afterwards. */
+    static double[] compute(CenteredChunk chunk, int lagCount, UnaryOperator<double[]> copier) {
         if (chunk.getEndRow() <= MAX_DIRECT_ROW_COUNT) {
-            return computeDirectly(chunk, 0, lagCount);
+            return copier.apply(computeDirectly(chunk, 0, lagCount));
         }
         int blockLength = IntMath.ceilingPowerOfTwo(Math.max(lagCount, MIN_BLOCK_LENGTH));
         int blockCount = Math.ceilDiv(chunk.getEndRow(), blockLength);
-        double[] rows = chunk.readAllRows(blockLength, (blockCount + 1) * blockLength);
         BlockTransform transform = BlockTransform.forLength(blockLength);
-        double[][] spectra = {transform.createSpectrum(), transform.createSpectrum()};
-        double[] correlation = transform.createSpectrum();
-        double[] sums = new double[lagCount + 1];
+        Buffers buffers = getBuffers(transform, (blockCount + 1) * blockLength);
+        double[] rows = buffers.rows;
+        double[][] spectra = buffers.spectra;
+        chunk.readAllRows(blockLength, (blockCount + 1) * blockLength, rows);
+        Arrays.fill(buffers.correlation, 0);
         double[] scratch = transform.createScratch();
+        double valueSum = 0;
         transform.transformBlock(rows, 0, 1, spectra[0], scratch);
         for (int block = 1; block <= blockCount; block++) {
             transform.transformBlock(rows, block * blockLength, 1, spectra[block % 2], scratch);
             BlockTransform.addCorrelations(
-                    new double[][] {spectra[block % 2]}, new double[][] {spectra[1 - block % 2]}, correlation, null);
-            sums[lagCount] += LagSequences.sumInLanes(rows, block * blockLength, (block + 1) * blockLength);
+                    new double[][] {spectra[block % 2]}, new double[][] {spectra[1 - block % 2]}, buffers.correlation, null);
+            valueSum += LagSequences.sumInLanes(rows, block * blockLength, (block + 1) * blockLength);
         }
-        transform.invertCorrelation(correlation, sums, lagCount);
-        return sums;
+        transform.invertCorrelation(buffers.correlation, rows, lagCount);
+        rows[lagCount] = valueSum;
+        double[] result = copier.apply(rows);
+        Reference.reachabilityFence(buffers);
+        return result;
     }
 
     /** As {@link #compute} for {@code values} minus {@code center}, which follow at most {@code lagCount - 1} of {@code history}. */
@@ -60,5 +95,15 @@ final class LaggedProducts {
         }
         sums[lagCount] = LagSequences.sum(values, lagCount, values.length);
         return sums;
+    }
+
+
+    private static Buffers getBuffers(BlockTransform transform, int rowCount) {
+        Buffers buffers = BUFFERS.get().get();
+        if (buffers == null || !buffers.transform.equals(transform) || buffers.rows.length < rowCount) {
+            buffers = new Buffers(transform, rowCount);
+            BUFFERS.set(new WeakReference<>(buffers));
+        }
+        return buffers;
     }
 }

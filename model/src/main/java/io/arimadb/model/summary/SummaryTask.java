@@ -86,10 +86,8 @@ public record SummaryTask(
         if (format != null) {
             // A worker keeps these sums for several chunks together, since those of one are almost as large as the
             // chunk.
-            double[] sums =
-                    LaggedProducts.compute(new CenteredChunk(chunk, input.history(), differencing, center), lagCount);
-            return new TaskResult(
-                    format.encodeValues(sums, lagCount), List.of(new double[0]), Reduction.FIXED_POINT_SUM);
+            double[] encoded = LaggedProducts.compute(new CenteredChunk(chunk, input.history(), differencing, center), lagCount, sums -> format.encodeValues(sums, lagCount));
+return new TaskResult(encoded, List.of(new double[0]), Reduction.FIXED_POINT_SUM);
         }
         double[] sums = chunk.memoize(
                 new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),

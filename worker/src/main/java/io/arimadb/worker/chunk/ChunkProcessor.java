@@ -264,8 +264,8 @@ final class ChunkProcessor {
     private Optional<double[]> readHistory(int position) {
         int remainingCount = (int)
                 Math.min(historyLength, request.getItems(position).getPass().getFirstRowIndex());
-        double[] history = new double[remainingCount];
-        for (int current = position; remainingCount > 0; current--) {
+        double[] history = new double[0];
+for (int current = position; remainingCount > 0; current--) {
             PassInput pass = request.getItems(current).getPass();
             int maximumCount = remainingCount;
             Optional<double[]> preceding = pass.hasHistory()
@@ -278,6 +278,10 @@ final class ChunkProcessor {
             if (preceding.isEmpty()) {
                 return Optional.empty();
             }
+            if (current == position && preceding.get().length == remainingCount) {
+                return preceding;
+            }
+            history = current == position ? new double[remainingCount] : history;
             int count = Math.min(remainingCount, preceding.get().length);
             remainingCount -= count;
             System.arraycopy(preceding.get(), preceding.get().length - count, history, remainingCount, count);
