@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.pass;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -7,18 +9,31 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * Limits how many long histories of one pass the coordinator reads and sends itself, because no peer supplies them. Only the
- * first chunk of a consecutive run needs one. Not thread-safe.
+ * Decides which long histories of one pass come from peers, and limits how many the coordinator reads and sends itself. Only the
+ * first chunk of a consecutive run needs one. Only {@link #claimPeerRead} may be called concurrently.
  */
 final class HistoryWindow {
     static final int MAX_HISTORY_COUNT = 4;
 
-    private final IntPredicate needsCoordinator;
+    private final boolean isLimited;
+private final IntPredicate isHeldByPeers;
+private final Set<Integer> claimedIndexes = ConcurrentHashMap.newKeySet();
     private final Set<Integer> admittedIndexes = new HashSet<>();
 
-    /** @param needsCoordinator whether a run that starts at a chunk index needs a long history from the coordinator */
-    HistoryWindow(IntPredicate needsCoordinator) {
-        this.needsCoordinator = needsCoordinator;
+/** @param isHeldByPeers whether live workers hold the history of a run that starts at a chunk index */
+    HistoryWindow(boolean isLimited, IntPredicate isHeldByPeers) {
+        this.isLimited = isLimited;
+        this.isHeldByPeers = isHeldByPeers;
+    }
+
+    /** Returns false if a run from {@code index} has tried peers since the last progress. The coordinator copes with any failure. */
+    boolean claimPeerRead(int index) {
+        return claimedIndexes.add(index);
+    }
+
+    /** A run that was preempted or hedged may then start from the same chunk with peers again. */
+    void recordProgress() {
+        claimedIndexes.clear();
     }
 
     /**
@@ -26,13 +41,16 @@ final class HistoryWindow {
      * chunk is done, and the one at {@code firstUndoneIndex} never waits.
      */
     List<Integer> admitRuns(List<Integer> indexes, int firstUndoneIndex, IntPredicate isDone) {
-        admittedIndexes.removeIf(isDone::test);
+        if (!isLimited) {
+return indexes;
+}
+admittedIndexes.removeIf(isDone::test);
         List<Integer> admitted = new ArrayList<>();
         boolean isRunAdmitted = false;
         for (int i = 0; i < indexes.size(); i++) {
             int index = indexes.get(i);
             if (i == 0 || indexes.get(i - 1) != index - 1) {
-                isRunAdmitted = index == firstUndoneIndex || !needsCoordinator.test(index) || admitRun(index);
+                isRunAdmitted = index == firstUndoneIndex || (!claimedIndexes.contains(index) && isHeldByPeers.test(index)) || admitRun(index);
             }
             if (isRunAdmitted) {
                 admitted.add(index);

@@ -106,7 +106,8 @@ final class PassJob implements ChunkJob {
                 .filter(node -> !tree.containsChunks(node.getFirstChunkIndex(), node.getChunkCount()))
                 .map(MergeNode::fromMessage)
                 .toList();
-        if (nodes.stream().allMatch(sequence::matchesNode)) {
+        if (!nodes.isEmpty() && nodes.stream().allMatch(sequence::matchesNode)) {
+historyWindow.recordProgress();
             nodes.forEach(tree::addNode);
             nodes.stream().filter(node -> !isDone(node.getEndChunkIndex())).forEach(handoffs::addOutputs);
         }

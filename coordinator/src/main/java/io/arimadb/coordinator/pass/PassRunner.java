@@ -75,15 +75,10 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 .build();
         Handoffs handoffs = new Handoffs(tasks);
         int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
-        // Each chunk gets one attempt with peer reads. After that, the coordinator's reads cope with any failure.
-        Set<Integer> peerReadIndexes = ConcurrentHashMap.newKeySet();
+        
         int historyLength = getHistoryLength(tasks);
         HistoryWindow historyWindow =
-                new HistoryWindow(index -> tasks.getFirst().task().isEvaluation()
-                        && historyLength >= MIN_PEER_HISTORY_LENGTH
-                        && (peerReadIndexes.contains(index)
-                                || findPeerReads(sequence.getFirstRowIndex(index), historyLength)
-                                        .isEmpty()));
+                new HistoryWindow(tasks.getFirst().task().isEvaluation() && historyLength >= MIN_PEER_HISTORY_LENGTH, index -> findPeerReads(sequence.getFirstRowIndex(index), historyLength).isPresent());
         PassJob job = new PassJob(
                 passId,
                 sequence,
@@ -92,7 +87,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 windowLength,
                 historyWindow,
                 tree,
-                (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, peerReadIndexes::add, isHeld));
+                (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, historyWindow::claimPeerRead, isHeld));
         return Futures.transform(
                 dispatcher.startJob(context, job),
                 retryCount -> {

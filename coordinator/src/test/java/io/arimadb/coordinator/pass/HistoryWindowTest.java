@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryWindowTest {
-    private final HistoryWindow window = new HistoryWindow(index -> index < 100);
+    private final HistoryWindow window = new HistoryWindow(true, index -> index >= 100);
 
     @Test
     void runsBeyondTheLimitWaitUntilAnAdmittedRunHasStarted() {
@@ -23,5 +23,18 @@ class HistoryWindowTest {
 
         assertThat(window.admitRuns(List.of(0, 1, 99, 100, 110, 111), 0, _ -> false))
                 .containsExactly(0, 1, 110, 111);
+    }
+
+
+    @Test
+    void runTriesPeersAgainOnlyAfterProgress() {
+        window.admitRuns(List.of(10, 20, 30), 0, _ -> false);
+
+        assertThat(window.claimPeerRead(110)).isTrue();
+        assertThat(window.claimPeerRead(110)).isFalse();
+        assertThat(window.admitRuns(List.of(110), 0, _ -> false)).isEmpty();
+        window.recordProgress();
+        assertThat(window.admitRuns(List.of(110), 0, _ -> false)).containsExactly(110);
+        assertThat(window.claimPeerRead(110)).isTrue();
     }
 }

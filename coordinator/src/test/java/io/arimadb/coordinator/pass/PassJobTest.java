@@ -36,7 +36,7 @@ class PassJobTest {
                 new Handoffs(List.of()),
                 false,
                 1,
-                new HistoryWindow(_ -> false),
+                new HistoryWindow(false, _ -> false),
                 new MergeTree(),
                 (_, _) -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
         var node = new MergeNode(
@@ -66,7 +66,7 @@ class PassJobTest {
                 new Handoffs(List.of()),
                 false,
                 2,
-                new HistoryWindow(_ -> false),
+                new HistoryWindow(false, _ -> false),
                 new MergeTree(),
                 (_, _) -> Futures.immediateFuture(ProcessChunksRequest.newBuilder()));
 
