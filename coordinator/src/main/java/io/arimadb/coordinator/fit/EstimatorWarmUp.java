@@ -24,6 +24,15 @@ public final class EstimatorWarmUp {
     private static final int ROW_COUNT = 2 << 15;
 
     private static final int SEARCH_COUNT = 3;
+    
+/** A shorter series is held whole by its summary, and takes other code than a long one. */
+    private static final int SEASONAL_ROW_COUNT = 1_100_000;
+
+    private static final int SEASONAL_SEARCH_COUNT = 2;
+
+    /** The seasonal fit takes up to 150 MB outside the memory budget. */
+    private static final long MIN_SEASONAL_HEAP_BYTES = 2L << 30;
+
     private static final Duration SEARCH_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** Above this machine load, the compiler threads would delay users' work, so each fit waits {@link #SATURATED_DELAY}. */
@@ -43,16 +52,23 @@ public final class EstimatorWarmUp {
         });
     }
 
-    private static void runSearches(Catalog catalog) {
-        double[] values = new double[ROW_COUNT];
+private static void runSearches(Catalog catalog) {
+        runSearches(catalog, ROW_COUNT, SEARCH_COUNT, "(0..5,0..2,0..3)");
+        if (Runtime.getRuntime().maxMemory() >= MIN_SEASONAL_HEAP_BYTES) {
+            runSearches(catalog, SEASONAL_ROW_COUNT, SEASONAL_SEARCH_COUNT, "(2,0,1)(1,0,1)[48](0,1,1)[336]");
+        }
+    }
+
+    private static void runSearches(Catalog catalog, int rowCount, int searchCount, String orders) {
+        double[] values = new double[rowCount];
         new SeriesGenerator(
-                        new SeriesSpec(ROW_COUNT, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
-                .generateValues(values, ROW_COUNT);
+                        new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
+                .generateValues(values, rowCount);
         LocalSeries series = LocalSeries.of(values, 2);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        for (int i = 0; i < SEARCH_COUNT; i++) {
+        for (int i = 0; i < searchCount; i++) {
             Estimator estimator = new Estimator(FitOptions.DEFAULT);
-            for (var order : OrderList.parse("(0..5,0..2,0..3)")) {
+            for (var order : OrderList.parse(orders)) {
                 while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()) {
                     Blocking.sleep(SEARCH_POLL_INTERVAL);
                 }

@@ -18,6 +18,11 @@ record RecurrenceShape(Order order, boolean hasMean, DerivativeOrder derivativeO
                 && factor.q() <= MAX_COMMON_Q;
     }
 
+    /** Returns whether this shape's vector loops are those that all seasonal orders share (journal/seasonal-seeding.md). */
+    boolean isSeasonalGradient() {
+        return derivativeOrder == DerivativeOrder.GRADIENT && order.isSeasonal();
+    }
+
     RecurrenceShape withoutDifferencing() {
         List<Factor> factors = order.factors().stream()
                 .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))

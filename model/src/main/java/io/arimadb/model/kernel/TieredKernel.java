@@ -12,7 +12,10 @@ final class TieredKernel implements Kernel {
     /** About a quarter of the steps that the generic kernel runs in the time that compilation takes, for any program. */
     private static final long COMPILATION_STEP_COUNT = 500_000;
 
-    private final Program program;
+    private static final long ELEMENTARY_COMPILATION_STEP_COUNT = 20_000;
+
+private final Program program;
+private final long compilationStepCount;
     private final Kernel generic;
     private final Supplier<FusedKernel> fused;
     private final AtomicLong genericStepCount = new AtomicLong();
@@ -20,6 +23,7 @@ final class TieredKernel implements Kernel {
 
     TieredKernel(Program program, LoopLayout layout, int laneCount) {
         this.program = program;
+compilationStepCount = layout.isElementary() ? ELEMENTARY_COMPILATION_STEP_COUNT : COMPILATION_STEP_COUNT;
         generic = Kernel.createGeneric(program, laneCount);
         fused = Suppliers.memoize(() -> FusedKernel.create(layout, laneCount));
     }
@@ -54,7 +58,7 @@ final class TieredKernel implements Kernel {
 
     private void countSteps(long stepCount) {
         long previousCount = genericStepCount.getAndAdd(stepCount);
-        if (previousCount < COMPILATION_STEP_COUNT && previousCount + stepCount >= COMPILATION_STEP_COUNT) {
+        if (previousCount < compilationStepCount && previousCount + stepCount >= compilationStepCount) {
             LoopCompiler.EXECUTOR.execute(this::compileLoops);
         }
     }

@@ -1,5 +1,8 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +29,18 @@ class KernelWarmUpTest {
         allLoops.addAll(steadyLoops);
         assertThat(steadyLoops).hasSize(LoopLayout.REGISTER_COUNT == 32 ? 25 : 37);
         assertThat(allLoops).hasSizeLessThanOrEqualTo(52);
+    }
+
+    @Test
+    void seasonalOrdersOfOtherPeriodsNeedOnlyTheLoopsOfTheWarmUp() {
+        Set<Loop.Shape> loops = new HashSet<>();
+        SeasonalWarmUp.listRecurrences().forEach(recurrence -> loops.addAll(listSumLoops(recurrence.getGraphs().steady())));
+
+        assertThat(loops).hasSizeLessThanOrEqualTo(14);
+        for (Order order : OrderList.parse("(0..3,0,0..2)(0..1,0,1)[48](0,1,1)[336]; (0..2,1,0..2)(0..1,1,1)[24]")) {
+            Recurrence recurrence = new Recurrence(order, new double[order.getCoefficientCount()], DerivativeOrder.GRADIENT);
+            assertThat(listSumLoops(recurrence.getGraphs().steady())).as("%s", order).isSubsetOf(loops);
+        }
     }
 
     @Test
@@ -66,7 +81,11 @@ class KernelWarmUpTest {
     private static Set<Loop.Shape> listLoops(FilterGraph graph) {
         assertThat(graph.stateKernels().interleaved())
                 .isSameAs(graph.sumKernels().interleaved());
-        return ((FusedKernel) graph.sumKernels().interleaved().selectKernel(KernelKind.FUSED))
+        return listSumLoops(graph);
+}
+
+private static Set<Loop.Shape> listSumLoops(FilterGraph graph) {
+return ((FusedKernel) graph.sumKernels().interleaved().selectKernel(KernelKind.FUSED))
                 .loops()
                 .keySet();
     }
