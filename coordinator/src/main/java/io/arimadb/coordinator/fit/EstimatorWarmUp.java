@@ -24,8 +24,8 @@ public final class EstimatorWarmUp {
     private static final int ROW_COUNT = 2 << 15;
 
     private static final int SEARCH_COUNT = 3;
-    
-/** A shorter series is held whole by its summary, and takes other code than a long one. */
+
+    /** A shorter series is held whole by its summary, and takes other code than a long one. */
     private static final int SEASONAL_ROW_COUNT = 1_100_000;
 
     private static final int SEASONAL_SEARCH_COUNT = 2;
@@ -52,7 +52,7 @@ public final class EstimatorWarmUp {
         });
     }
 
-private static void runSearches(Catalog catalog) {
+    private static void runSearches(Catalog catalog) {
         runSearches(catalog, ROW_COUNT, SEARCH_COUNT, "(0..5,0..2,0..3)");
         if (Runtime.getRuntime().maxMemory() >= MIN_SEASONAL_HEAP_BYTES) {
             runSearches(catalog, SEASONAL_ROW_COUNT, SEASONAL_SEARCH_COUNT, "(2,0,1)(1,0,1)[48](0,1,1)[336]");
@@ -61,8 +61,7 @@ private static void runSearches(Catalog catalog) {
 
     private static void runSearches(Catalog catalog, int rowCount, int searchCount, String orders) {
         double[] values = new double[rowCount];
-        new SeriesGenerator(
-                        new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
+        new SeriesGenerator(new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
                 .generateValues(values, rowCount);
         LocalSeries series = LocalSeries.of(values, 2);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

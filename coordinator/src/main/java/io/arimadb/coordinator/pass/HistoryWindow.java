@@ -1,11 +1,10 @@
 package io.arimadb.coordinator.pass;
 
-import java.util.concurrent.ConcurrentHashMap;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 
 /**
@@ -16,11 +15,11 @@ final class HistoryWindow {
     static final int MAX_HISTORY_COUNT = 4;
 
     private final boolean isLimited;
-private final IntPredicate isHeldByPeers;
-private final Set<Integer> claimedIndexes = ConcurrentHashMap.newKeySet();
+    private final IntPredicate isHeldByPeers;
+    private final Set<Integer> claimedIndexes = ConcurrentHashMap.newKeySet();
     private final Set<Integer> admittedIndexes = new HashSet<>();
 
-/** @param isHeldByPeers whether live workers hold the history of a run that starts at a chunk index */
+    /** @param isHeldByPeers whether live workers hold the history of a run that starts at a chunk index */
     HistoryWindow(boolean isLimited, IntPredicate isHeldByPeers) {
         this.isLimited = isLimited;
         this.isHeldByPeers = isHeldByPeers;
@@ -42,15 +41,17 @@ private final Set<Integer> claimedIndexes = ConcurrentHashMap.newKeySet();
      */
     List<Integer> admitRuns(List<Integer> indexes, int firstUndoneIndex, IntPredicate isDone) {
         if (!isLimited) {
-return indexes;
-}
-admittedIndexes.removeIf(isDone::test);
+            return indexes;
+        }
+        admittedIndexes.removeIf(isDone::test);
         List<Integer> admitted = new ArrayList<>();
         boolean isRunAdmitted = false;
         for (int i = 0; i < indexes.size(); i++) {
             int index = indexes.get(i);
             if (i == 0 || indexes.get(i - 1) != index - 1) {
-                isRunAdmitted = index == firstUndoneIndex || (!claimedIndexes.contains(index) && isHeldByPeers.test(index)) || admitRun(index);
+                isRunAdmitted = index == firstUndoneIndex
+                        || (!claimedIndexes.contains(index) && isHeldByPeers.test(index))
+                        || admitRun(index);
             }
             if (isRunAdmitted) {
                 admitted.add(index);

@@ -107,7 +107,7 @@ final class PassJob implements ChunkJob {
                 .map(MergeNode::fromMessage)
                 .toList();
         if (!nodes.isEmpty() && nodes.stream().allMatch(sequence::matchesNode)) {
-historyWindow.recordProgress();
+            historyWindow.recordProgress();
             nodes.forEach(tree::addNode);
             nodes.stream().filter(node -> !isDone(node.getEndChunkIndex())).forEach(handoffs::addOutputs);
         }

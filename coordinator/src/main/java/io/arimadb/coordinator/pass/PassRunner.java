@@ -37,8 +37,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -75,10 +73,12 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 .build();
         Handoffs handoffs = new Handoffs(tasks);
         int windowLength = tasks.stream().mapToInt(PassTask::windowLength).min().orElseThrow();
-        
+
         int historyLength = getHistoryLength(tasks);
-        HistoryWindow historyWindow =
-                new HistoryWindow(tasks.getFirst().task().isEvaluation() && historyLength >= MIN_PEER_HISTORY_LENGTH, index -> findPeerReads(sequence.getFirstRowIndex(index), historyLength).isPresent());
+        HistoryWindow historyWindow = new HistoryWindow(
+                tasks.getFirst().task().isEvaluation() && historyLength >= MIN_PEER_HISTORY_LENGTH,
+                index -> findPeerReads(sequence.getFirstRowIndex(index), historyLength)
+                        .isPresent());
         PassJob job = new PassJob(
                 passId,
                 sequence,

@@ -25,7 +25,6 @@ class HistoryWindowTest {
                 .containsExactly(0, 1, 110, 111);
     }
 
-
     @Test
     void runTriesPeersAgainOnlyAfterProgress() {
         window.admitRuns(List.of(10, 20, 30), 0, _ -> false);

@@ -126,7 +126,9 @@ record FilterGraph(
                 .toList();
         LoopLayout layout = shape.isCommon()
                 ? LoopLayout.createFixed(definition.getSections(), maxLags)
-                : shape.isSeasonalGradient() ? LoopLayout.createElementary(program, maxLags) : LoopLayout.createUnconstrained(program, maxLags);
+                : shape.isSeasonalGradient()
+                        ? LoopLayout.createElementary(program, maxLags)
+                        : LoopLayout.createUnconstrained(program, maxLags);
         ProgramKernels sumKernels = ProgramKernels.create(program, layout);
         ProgramKernels stateKernels = ProgramKernels.createForFilters(program.filters(), maxLags);
         return new FilterGraph(

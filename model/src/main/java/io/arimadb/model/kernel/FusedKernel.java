@@ -15,6 +15,9 @@ import java.util.stream.Collectors;
  * gradient of an ordinary order are one loop that reads each value once and stores nothing.
  */
 record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements Kernel {
+    /** With 12 seasonal filters, C2 sometimes stops inlining, and the loop then allocates its vectors forever. */
+    private static final int MAX_VECTOR_FILTER_COUNT = 8;
+
     private static final LoadingCache<Loop.Shape, Loop> LOOPS =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build(LoopGenerator::generateLoop);
 
@@ -51,6 +54,7 @@ record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements 
 
     private static boolean canFuse(Program part, LoopLayout layout, int laneCount) {
         return part.filters().stream().allMatch(filter -> filter.getInterleavedTermCount() == 0)
+                && (laneCount == 1 || part.filters().size() <= MAX_VECTOR_FILTER_COUNT)
                 && new FusedStage(part, laneCount).countRegisters() <= layout.maxRegisterCount();
     }
 

@@ -51,7 +51,7 @@ public final class KernelWarmUp {
             idleWait.waitUntilIdle();
             summaryWarmUp.accept(chunk);
             runTasks(chunk, values, idleWait);
-SeasonalWarmUp.compileKernels(chunk, values, idleWait);
+            SeasonalWarmUp.compileKernels(chunk, values, idleWait);
         }
     }
 

@@ -1,8 +1,7 @@
 package io.arimadb.model.kernel;
 
-import java.util.ArrayList;
-
 import io.arimadb.model.series.ChunkValues;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,7 +26,9 @@ record LoopLayout(List<Program> sections, int maxRegisterCount, int[] maxLags) {
     /** Returns the layout with a loop for each filter and for every few products. A dozen such loops serve most orders. */
     static LoopLayout createElementary(Program program, int[] maxLags) {
         List<Program> sections = new ArrayList<>();
-        for (int index = 0; index < program.getLength(); index += sections.getLast().getLength()) {
+        for (int index = 0;
+                index < program.getLength();
+                index += sections.getLast().getLength()) {
             int length = index < program.filters().size() ? 1 : PRODUCTS_PER_ELEMENTARY_LOOP;
             sections.add(program.getPart(index, Math.min(program.getLength(), index + length)));
         }
@@ -36,7 +37,8 @@ record LoopLayout(List<Program> sections, int maxRegisterCount, int[] maxLags) {
 
     /** Returns whether every loop has at most one filter, and so is probably compiled already or quick to compile. */
     boolean isElementary() {
-        return sections.size() > 1 && sections.stream().allMatch(section -> section.filters().size() <= 1);
+        return sections.size() > 1
+                && sections.stream().allMatch(section -> section.filters().size() <= 1);
     }
 
     static LoopLayout createUnconstrained(Program program, int[] maxLags) {

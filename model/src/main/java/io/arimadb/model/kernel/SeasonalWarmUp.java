@@ -1,15 +1,14 @@
 package io.arimadb.model.kernel;
 
-import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
-import java.util.List;
-import java.util.Arrays;
-import io.arimadb.model.series.ChunkValues;
-import java.util.ArrayList;
-
 import io.arimadb.model.kernel.KernelWarmUp.IdleWait;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Compiles the loops that seasonal gradients share, and the code of a {@link FoldedEvaluation} around them. */
 final class SeasonalWarmUp {
@@ -39,7 +38,9 @@ final class SeasonalWarmUp {
             int firstIndex = pass % (inputs.size() - 1);
             // An order with other periods starts on the generic kernel.
             FoldedEvaluation.evaluateTasks(
-                    chunk, inputs.subList(firstIndex, firstIndex + 2), pass % 4 == 0 ? KernelKind.GENERIC : KernelKind.TIERED);
+                    chunk,
+                    inputs.subList(firstIndex, firstIndex + 2),
+                    pass % 4 == 0 ? KernelKind.GENERIC : KernelKind.TIERED);
         }
     }
 
@@ -48,7 +49,8 @@ final class SeasonalWarmUp {
         for (Order order : OrderList.parse(ORDERS)) {
             double[] coefficients = new double[order.getCoefficientCount()];
             Arrays.fill(coefficients, OTHER_COEFFICIENT);
-            coefficients[coefficients.length - 1] = LAST_MA_COEFFICIENTS[recurrences.size() % LAST_MA_COEFFICIENTS.length];
+            coefficients[coefficients.length - 1] =
+                    LAST_MA_COEFFICIENTS[recurrences.size() % LAST_MA_COEFFICIENTS.length];
             recurrences.add(new Recurrence(order, coefficients, DerivativeOrder.GRADIENT));
         }
         return recurrences;

@@ -14,8 +14,8 @@ final class TieredKernel implements Kernel {
 
     private static final long ELEMENTARY_COMPILATION_STEP_COUNT = 20_000;
 
-private final Program program;
-private final long compilationStepCount;
+    private final Program program;
+    private final long compilationStepCount;
     private final Kernel generic;
     private final Supplier<FusedKernel> fused;
     private final AtomicLong genericStepCount = new AtomicLong();
@@ -23,7 +23,7 @@ private final long compilationStepCount;
 
     TieredKernel(Program program, LoopLayout layout, int laneCount) {
         this.program = program;
-compilationStepCount = layout.isElementary() ? ELEMENTARY_COMPILATION_STEP_COUNT : COMPILATION_STEP_COUNT;
+        compilationStepCount = layout.isElementary() ? ELEMENTARY_COMPILATION_STEP_COUNT : COMPILATION_STEP_COUNT;
         generic = Kernel.createGeneric(program, laneCount);
         fused = Suppliers.memoize(() -> FusedKernel.create(layout, laneCount));
     }

@@ -1,13 +1,12 @@
 package io.arimadb.model.summary;
 
-import java.util.function.UnaryOperator;
-import java.util.Arrays;
-
 import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkValues;
 import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /**
  * Computes {@code sum w[t] w[t - k]} over the rows {@code t} of a chunk, for each lag {@code 0 <= k < lagCount}. One more
@@ -26,7 +25,8 @@ final class LaggedProducts {
      * The buffers for 2^18 lags take 20 MB, and allocating them for each chunk costs a one-core worker as much as the
      * transforms. The reference is weak, because no reservation covers them between requests.
      */
-    private static final ThreadLocal<WeakReference<Buffers>> BUFFERS = ThreadLocal.withInitial(() -> new WeakReference<>(null));
+    private static final ThreadLocal<WeakReference<Buffers>> BUFFERS =
+            ThreadLocal.withInitial(() -> new WeakReference<>(null));
 
     private static final class Buffers {
         final BlockTransform transform;
@@ -44,7 +44,7 @@ final class LaggedProducts {
 
     private LaggedProducts() {}
 
-static double[] compute(CenteredChunk chunk, int lagCount) {
+    static double[] compute(CenteredChunk chunk, int lagCount) {
         return compute(chunk, lagCount, sums -> Arrays.copyOf(sums, lagCount + 1));
     }
 
@@ -96,7 +96,6 @@ static double[] compute(CenteredChunk chunk, int lagCount) {
         sums[lagCount] = LagSequences.sum(values, lagCount, values.length);
         return sums;
     }
-
 
     private static Buffers getBuffers(BlockTransform transform, int rowCount) {
         Buffers buffers = BUFFERS.get().get();

@@ -86,8 +86,11 @@ public record SummaryTask(
         if (format != null) {
             // A worker keeps these sums for several chunks together, since those of one are almost as large as the
             // chunk.
-            double[] encoded = LaggedProducts.compute(new CenteredChunk(chunk, input.history(), differencing, center), lagCount, sums -> format.encodeValues(sums, lagCount));
-return new TaskResult(encoded, List.of(new double[0]), Reduction.FIXED_POINT_SUM);
+            double[] encoded = LaggedProducts.compute(
+                    new CenteredChunk(chunk, input.history(), differencing, center),
+                    lagCount,
+                    sums -> format.encodeValues(sums, lagCount));
+            return new TaskResult(encoded, List.of(new double[0]), Reduction.FIXED_POINT_SUM);
         }
         double[] sums = chunk.memoize(
                 new CacheKey(differencing, center, ImmutableDoubleArray.copyOf(input.history())),

@@ -1,11 +1,10 @@
 package io.arimadb.model.kernel;
 
-import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
@@ -34,13 +33,27 @@ class KernelWarmUpTest {
     @Test
     void seasonalOrdersOfOtherPeriodsNeedOnlyTheLoopsOfTheWarmUp() {
         Set<Loop.Shape> loops = new HashSet<>();
-        SeasonalWarmUp.listRecurrences().forEach(recurrence -> loops.addAll(listSumLoops(recurrence.getGraphs().steady())));
+        SeasonalWarmUp.listRecurrences()
+                .forEach(recurrence ->
+                        loops.addAll(listSumLoops(recurrence.getGraphs().steady())));
 
         assertThat(loops).hasSizeLessThanOrEqualTo(14);
         for (Order order : OrderList.parse("(0..3,0,0..2)(0..1,0,1)[48](0,1,1)[336]; (0..2,1,0..2)(0..1,1,1)[24]")) {
-            Recurrence recurrence = new Recurrence(order, new double[order.getCoefficientCount()], DerivativeOrder.GRADIENT);
-            assertThat(listSumLoops(recurrence.getGraphs().steady())).as("%s", order).isSubsetOf(loops);
+            Recurrence recurrence =
+                    new Recurrence(order, new double[order.getCoefficientCount()], DerivativeOrder.GRADIENT);
+            assertThat(listSumLoops(recurrence.getGraphs().steady()))
+                    .as("%s", order)
+                    .isSubsetOf(loops);
         }
+    }
+
+    @Test
+    void seasonalHessianHasNoLoopTooLongToInline() {
+        Recurrence recurrence =
+                new Recurrence(Order.parse("(2,0,1)(1,0,1)[48](0,1,1)[336]"), new double[6], DerivativeOrder.HESSIAN);
+
+        assertThat(listSumLoops(recurrence.getGraphs().steady()))
+                .allMatch(loop -> loop.body().filters().size() <= 8);
     }
 
     @Test
@@ -82,10 +95,10 @@ class KernelWarmUpTest {
         assertThat(graph.stateKernels().interleaved())
                 .isSameAs(graph.sumKernels().interleaved());
         return listSumLoops(graph);
-}
+    }
 
-private static Set<Loop.Shape> listSumLoops(FilterGraph graph) {
-return ((FusedKernel) graph.sumKernels().interleaved().selectKernel(KernelKind.FUSED))
+    private static Set<Loop.Shape> listSumLoops(FilterGraph graph) {
+        return ((FusedKernel) graph.sumKernels().interleaved().selectKernel(KernelKind.FUSED))
                 .loops()
                 .keySet();
     }

@@ -265,7 +265,7 @@ final class ChunkProcessor {
         int remainingCount = (int)
                 Math.min(historyLength, request.getItems(position).getPass().getFirstRowIndex());
         double[] history = new double[0];
-for (int current = position; remainingCount > 0; current--) {
+        for (int current = position; remainingCount > 0; current--) {
             PassInput pass = request.getItems(current).getPass();
             int maximumCount = remainingCount;
             Optional<double[]> preceding = pass.hasHistory()
