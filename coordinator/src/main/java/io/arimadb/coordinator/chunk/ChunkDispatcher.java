@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Runs jobs on the workers that hold their chunks, whatever fails. Thread-safe. */
 public final class ChunkDispatcher {
@@ -131,5 +132,10 @@ public final class ChunkDispatcher {
     /** Returns the id of a live worker that is known to hold {@code chunk}, and was not recently a straggler. */
     public Optional<Integer> findHolder(Chunk chunk) {
         return placement.findHolder(chunk, cluster.getWorkers());
+    }
+
+    /** Returns whether a worker is now live, not draining, and was not recently a straggler. */
+    public IntPredicate getWorkerFilter() {
+        return cluster.getWorkers()::isPreferred;
     }
 }

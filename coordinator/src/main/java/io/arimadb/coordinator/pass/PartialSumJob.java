@@ -80,8 +80,7 @@ final class PartialSumJob implements ChunkJob {
         for (ByteString id : response.getStoredSumIdsList()) {
             List<Integer> indexes = indexesById.get(id);
             if (indexes != null && indexes.stream().noneMatch(doneIndexes::get)) {
-                indexes.forEach(doneIndexes::set);
-                sums.add(new PartialSum(id, workerId, indexes));
+                addSum(new PartialSum(id, workerId, indexes));
             }
         }
         response.getFailedSumIdsList()
@@ -91,6 +90,12 @@ final class PartialSumJob implements ChunkJob {
     @Override
     public boolean isDone(int index) {
         return doneIndexes.get(index);
+    }
+
+    /** Selects a stored sum, none of whose chunks is done. */
+    void addSum(PartialSum sum) {
+        sum.indexes().forEach(doneIndexes::set);
+        sums.add(sum);
     }
 
     List<PartialSum> getSums() {

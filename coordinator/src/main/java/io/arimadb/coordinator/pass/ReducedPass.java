@@ -57,6 +57,7 @@ public final class ReducedPass {
     private final long startNanos;
     private final int chunkCount;
     private final SumGroups groups;
+    private final PartialSumLocations locations;
     private int retryCount;
 
     private ReducedPass(PassRunner runner, PassTask task, BudgetedCache cache) {
@@ -66,6 +67,7 @@ public final class ReducedPass {
         startNanos = scheduler.getClock().getNanos();
         chunkCount = runner.sequence().getChunks().size();
         groups = new SumGroups(runner.sequence(), task.task(), ((SummaryTask) task.task()).lagCount(), cache);
+        locations = new PartialSumLocations(cache, groups.getChunkKeys());
     }
 
     /** {@code cache} keeps the groups' sums for later versions of the series. Canceling the future cancels the pass. */
@@ -74,7 +76,11 @@ public final class ReducedPass {
                 runner.sequence().getRowCount(),
                 runner.sequence().getChunks().size(),
                 task.task().historyLength());
-        return new ReducedPass(runner, task, cache).startRound(0);
+        ReducedPass pass = new ReducedPass(runner, task, cache);
+        List<PartialSum> knownSums = pass.locations.findSums(
+                pass.groups.getCoveredIndexes(), runner.dispatcher().getWorkerFilter());
+        // Known sums may have been evicted, so their round is an additional one.
+        return pass.startRound(knownSums.isEmpty() ? ROUND_COUNT : ROUND_COUNT + 1, knownSums);
     }
 
     /** Refuses a long series whose chunks are much shorter than {@code historyLength}. */
@@ -88,15 +94,17 @@ public final class ReducedPass {
         }
     }
 
-    private ListenableFuture<PassResult> startRound(int roundIndex) {
-        if (roundIndex == ROUND_COUNT || groups.countUncoveredChunks() == 0) {
+    private ListenableFuture<PassResult> startRound(int remainingRoundCount, List<PartialSum> knownSums) {
+        if (remainingRoundCount == 0 || groups.countUncoveredChunks() == 0) {
             return startDirectPass();
         }
         PartialSumJob job = new PartialSumJob(runner, task, groups.getChunkKeys(), groups.getCoveredIndexes());
+        knownSums.forEach(job::addSum);
         ListenableFuture<List<ReduceSumsResponse>> reductions = Futures.transformAsync(
                 runner.dispatcher().startJob(runner.context(), job),
                 jobRetryCount -> {
                     retryCount += jobRetryCount;
+                    job.getSums().forEach(locations::addSum);
                     return Futures.allAsList(formGroups(job.getSums()).stream()
                             .map(this::startReduction)
                             .toList());
@@ -107,7 +115,7 @@ public final class ReducedPass {
                 responses -> {
                     addGroups(job.getSums(), responses);
                     retryCount += groups.countUncoveredChunks();
-                    return startRound(roundIndex + 1);
+                    return startRound(remainingRoundCount - 1, List.of());
                 },
                 scheduler.getExecutor());
     }

@@ -67,7 +67,10 @@ final class LaggedProducts {
         for (int block = 1; block <= blockCount; block++) {
             transform.transformBlock(rows, block * blockLength, 1, spectra[block % 2], scratch);
             BlockTransform.addCorrelations(
-                    new double[][] {spectra[block % 2]}, new double[][] {spectra[1 - block % 2]}, buffers.correlation, null);
+                    new double[][] {spectra[block % 2]},
+                    new double[][] {spectra[1 - block % 2]},
+                    buffers.correlation,
+                    null);
             valueSum += LagSequences.sumInLanes(rows, block * blockLength, (block + 1) * blockLength);
         }
         transform.invertCorrelation(buffers.correlation, rows, lagCount);
