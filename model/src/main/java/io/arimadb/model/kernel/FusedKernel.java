@@ -45,6 +45,11 @@ record FusedKernel(List<Kernel> stages, Map<Loop.Shape, Loop> loops) implements 
         return new FusedKernel(List.copyOf(stages), loops);
     }
 
+    /** Makes later kernels generate {@code loops} again. */
+    static void discardLoops(Map<Loop.Shape, Loop> loops) {
+        loops.forEach(LOOPS.asMap()::remove);
+    }
+
     @Override
     public void runTile(double[] weights, SignalBuffer signals, int stepCount, double[] laneSums) {
         for (Kernel stage : stages) {

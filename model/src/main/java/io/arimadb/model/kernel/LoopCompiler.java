@@ -20,7 +20,7 @@ final class LoopCompiler {
     static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kernel-compiler").daemon().factory());
 
-    private static final Logger LOG = LoggerFactory.getLogger(LoopCompiler.class);
+    
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** Short calls reach the invocation threshold first, which avoids a second, on-stack compilation. */
@@ -28,24 +28,21 @@ final class LoopCompiler {
 
     private static final int CALLS_PER_ROUND = 64;
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
-    private static final int MAX_ROUND_COUNT = 20_000;
+    
 
     private LoopCompiler() {}
 
-    /** Waits until all {@code loops} are optimized, and returns false if that does not happen. */
-    static boolean awaitCompilation(Map<Loop.Shape, Loop> loops) {
+    /** Waits for at most {@code maxRoundCount} rounds of calls until all {@code loops} are optimized, and returns the others. */
+    static Map<Loop.Shape, Loop> awaitCompilation(Map<Loop.Shape, Loop> loops, int maxRoundCount) {
         Map<Loop.Shape, Loop> pending = new HashMap<>(loops);
-        for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+        for (int round = 0; round < maxRoundCount; round++) {
             pending.entrySet().removeIf(entry -> measureAllocatedBytes(entry.getKey(), entry.getValue()) == 0);
             if (pending.isEmpty()) {
-                return true;
+                break;
             }
             Blocking.sleep(ROUND_INTERVAL);
         }
-        LOG.warn(
-                "The JIT compiler did not optimize {} generated loops; their order stays on the generic kernel",
-                pending.size());
-        return false;
+        return pending;
     }
 
     private static long measureAllocatedBytes(Loop.Shape shape, Loop loop) {

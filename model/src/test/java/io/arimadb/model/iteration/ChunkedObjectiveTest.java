@@ -284,6 +284,20 @@ class ChunkedObjectiveTest {
         assertThat(mismatches).hasSize(1);
     }
 
+        /** Moments cannot predict the states of this pair of roots, which decays in about 3,300 rows. */
+    @Test
+    void oscillatingRootsAreSeededFromUpToOneLane() {
+        double[] values = generateNoise(32 * 40_003);
+        Order order = Order.of(0, 1, 2);
+        double[] coefficients = {-2 * 0.987 * Math.cos(1), 0.987 * 0.987};
+        List<Double> mismatches = new ArrayList<>();
+        Objective objective = new ChunkedObjective(
+                LocalSeries.of(values, 32), order, FitOptions.DEFAULT, (_, mismatch) -> mismatches.add(mismatch));
+
+        assertClose(objective.evaluate(coefficients, HESSIAN), evaluateSequentially(values, order, coefficients), 1e-11);
+        assertThat(mismatches).hasSize(1);
+    }
+
     @Test
     void wrongPredictionIsDetectedAndCorrected() {
         double[] values = generateNoise(200_000);

@@ -1,5 +1,8 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.Order;
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +31,26 @@ class KernelWarmUpTest {
         allLoops.addAll(steadyLoops);
         assertThat(steadyLoops).hasSize(LoopLayout.REGISTER_COUNT == 32 ? 25 : 37);
         assertThat(allLoops).hasSizeLessThanOrEqualTo(52);
+    }
+
+        /** The JIT compiler never optimizes a class again, so a loop that still allocates must be replaced. */
+    @Test
+    void discardedLoopIsGeneratedAgain() {
+        Program program = new Recurrence(Order.of(7, 0, 0), new double[7], DerivativeOrder.VALUE)
+                .getGraphs()
+                .steady()
+                .sumKernels()
+                .program();
+        LoopLayout layout = LoopLayout.createUnconstrained(program, new int[] {7, 0, 0});
+        Map<Loop.Shape, Loop> loops = FusedKernel.create(layout, ChunkValues.LANE_COUNT).loops();
+        assertThat(FusedKernel.create(layout, ChunkValues.LANE_COUNT).loops()).isEqualTo(loops);
+        assertThat(LoopCompiler.awaitCompilation(loops, 0)).isEqualTo(loops);
+
+        FusedKernel.discardLoops(loops);
+
+        assertThat(FusedKernel.create(layout, ChunkValues.LANE_COUNT).loops().values())
+                .hasSameSizeAs(loops.values())
+                .doesNotContainAnyElementsOf(loops.values());
     }
 
     @Test
