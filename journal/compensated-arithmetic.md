@@ -76,3 +76,19 @@ order. One column of R's `Seatbelts` was left out: an indicator that changes onc
 
 With both partial autocorrelations of (0,2,2) on their bound, on 3e9 rows (2,861 chunks drawn from 40), the mismatch after
 each pass was 1, 1e-16 and 7e-23. In doubles a double root at `1/N` had [stalled](lagging.md#repeated-roots) at 1e-3.
+
+## Faster sweeps, instead of a kernel in the delta basis
+
+Over-differenced white noise still switches. Fourteen switches on three series of 4e7 rows were logged. Most had a coefficient below 5e-4, which must
+have 7 digits, beside a root within 1e-8 of 1 or a nearly double one. In six the independent errors of the sums alone exceeded the tolerance, and
+the delta basis would not remove those. So it was again not built, and the fallback was made cheaper.
+
+The wrong guess was that its cost is arithmetic. Each step of an MA filter waited for the store of the previous one, and the differences were
+scalar. With the previous output in registers and vector differences, the bits are the same. Best of 12 on a loaded machine, in ns/row:
+
+| A state sweep of the gradient | (1,1,1) | (3,1,2) | (5,2,3) |
+|---|---|---|---|
+| Before | 12.8 | 12.5 | 13.6 |
+| After | 7.2 | 10.5 | 8.5 |
+
+Generated loops would have twelve times the operations of those in doubles, so compiling one would probably take longer than the pass.

@@ -124,3 +124,33 @@ on AVX2. Copying and differencing the tiles, once for each d and pass, is 30% of
 with a mean. The two passes of `(2,0,1)(1,0,1)[48](0,1,1)[336]` take 0.5 s, and 4 s of CPU the first time.
 
 Polynomials of more than 12 coefficients stay on the generic loops: (64,1,64) takes 37 ns/row against a floor of 8.4.
+
+## The pass of a warm search
+
+The goal was 0.12 s for a worker's 3e7 rows. Twelve random orders average 147 multiply-adds a row, which is 0.10 s at two vectors a cycle and
+2.8 GHz, and twice that while the core's other hardware thread does the same. The disassembly of the loops showed no range checks, and spills only
+from p = 4 on. **The goal was missed.** Builds were loaded side by side in one process, and alternated search by search on eight one-core Zen 5 machines,
+three rounds each. Equal work took 216 to 376 ms, but the ratios held to a few percent.
+
+| Variant | CPU of a search, relative: median (range) |
+|---|---|
+| 0.3.0, both passes; median 297 ms | 1 |
+| [One pass](one-pass.md) | 0.93 (0.90-0.96) |
+| **And centering in the main loop, and each difference taken from the tile of the one below** | 0.84 (0.80-0.88) |
+
+On a loaded machine, the centering gained about 5% alone and the differences about 3%. The loops are now 70% of the pass, and reading and
+differencing 14%. These did not help:
+
+| Variant, relative to one pass | Result |
+|---|---|
+| Centering in the main loop of every shape | (5,3) spills, and takes 70 ms instead of 23. Hence the limit of 28 registers |
+| One address register for all lags of the input | 1.02 alone, 0.98 with the centering; dropped |
+| Huge pages for the chunks | 1.00 (0.96-1.04) |
+| Touching the next tile between orders, since Java has no prefetch instruction | 1.07 to 1.17 |
+| The MA filter before the AR filter, which saves q multiply-adds | Its loops alone were 3 to 25% faster for (3,2), (4,2) and (5,3), and no faster for (1,1) and (2,1). Not adopted: the residual would cancel the digits of a signal that the MA filter has amplified |
+
+A directional derivative costs as many multiply-adds as the gradient, so a cheaper confirmation was not found.
+
+**A loop that never gets fast.** With lower compile thresholds, the first loops of a process could still allocate after C2 had compiled them, probably
+because the Vector API had no profile yet. They did so for good, their orders stayed on the generic kernel, and each held the compiling thread for 40 s. Such a
+loop's class is now generated again, which cured a case that had failed on all of eight machines.

@@ -50,7 +50,7 @@ oscillating response, and the sums' sweep checks the states as before. On 3e9 ro
 times, probably because 720 terms round less than 74,000 steps.
 
 The state pass then reads about 3% of the rows. `PassBatcher` runs it first and holds back the orders that need none, so the rows
-are read and differenced once. The round trip remains: without it, the coordinator would need every chunk's moments and
+are read and differenced once. The round trip remained [until later](one-pass.md): without it, the coordinator would need every chunk's moments and
 several thousand rows of its history.
 
 A mistake: the class was first called `LaneMoments`, which matches a pattern in `jvm.options` that keeps code in C1. Its vector loop

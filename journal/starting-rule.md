@@ -101,3 +101,10 @@ accepted a second run without convergence is gone; the case that needed it, (5,1
 |---|---|---|---|---|
 | Seeds from 2,100,000 | 4,800 | 2e-11 | 0 | 0 |
 | Seeds from 2,200,000 | 6,000 | 3e-12 | 0 | 0 |
+
+## Exploring in parallel
+
+The rule takes about 185 ms of CPU for twelve random orders, and a search waited for its largest order, whose thread explored up to 18 nested
+orders in turn. A pool of threads for each search now explores them at once, with the same bits. On four cores of a loaded machine, one run each, the
+time until the last start fell from about 95 to 66 ms; the floor is 46. The profile is flat, with a quarter in `Jet`. Keeping the runs for later
+searches would remove the cost, but that is reusing a model.

@@ -8,8 +8,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Makes the JIT compiler optimize generated loops by calling them on zeros. A vector loop allocates on every operation
@@ -20,7 +18,6 @@ final class LoopCompiler {
     static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kernel-compiler").daemon().factory());
 
-    
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     /** Short calls reach the invocation threshold first, which avoids a second, on-stack compilation. */
@@ -28,7 +25,6 @@ final class LoopCompiler {
 
     private static final int CALLS_PER_ROUND = 64;
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
-    
 
     private LoopCompiler() {}
 

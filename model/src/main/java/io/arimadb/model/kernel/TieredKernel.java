@@ -1,8 +1,8 @@
 package io.arimadb.model.kernel;
 
 import com.google.common.base.Suppliers;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,10 +65,13 @@ final class TieredKernel implements Kernel {
             if (unoptimized.isEmpty()) {
                 compiled = kernel;
             } else if (roundCount < MAX_ROUND_COUNT) {
-                // C2 sometimes leaves vector operations of an early loop out of line, and never compiles that class again.
+                // C2 sometimes leaves vector operations of an early loop out of line, and never compiles that class
+                // again.
                 FusedKernel.discardLoops(unoptimized);
             } else {
-                LOG.warn("The JIT compiler did not optimize {} generated loops; their order stays on the generic kernel", unoptimized.size());
+                LOG.warn(
+                        "The JIT compiler did not optimize {} generated loops; their order stays on the generic kernel",
+                        unoptimized.size());
                 return;
             }
         }

@@ -284,7 +284,7 @@ class ChunkedObjectiveTest {
         assertThat(mismatches).hasSize(1);
     }
 
-        /** Moments cannot predict the states of this pair of roots, which decays in about 3,300 rows. */
+    /** Moments cannot predict the states of this pair of roots, which decays in about 3,300 rows. */
     @Test
     void oscillatingRootsAreSeededFromUpToOneLane() {
         double[] values = generateNoise(32 * 40_003);
@@ -294,7 +294,8 @@ class ChunkedObjectiveTest {
         Objective objective = new ChunkedObjective(
                 LocalSeries.of(values, 32), order, FitOptions.DEFAULT, (_, mismatch) -> mismatches.add(mismatch));
 
-        assertClose(objective.evaluate(coefficients, HESSIAN), evaluateSequentially(values, order, coefficients), 1e-11);
+        assertClose(
+                objective.evaluate(coefficients, HESSIAN), evaluateSequentially(values, order, coefficients), 1e-11);
         assertThat(mismatches).hasSize(1);
     }
 

@@ -1,8 +1,5 @@
 package io.arimadb.model.kernel;
 
-import io.arimadb.model.Order;
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +11,7 @@ import io.arimadb.model.series.TaskInput;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -33,7 +31,7 @@ class KernelWarmUpTest {
         assertThat(allLoops).hasSizeLessThanOrEqualTo(52);
     }
 
-        /** The JIT compiler never optimizes a class again, so a loop that still allocates must be replaced. */
+    /** The JIT compiler never optimizes a class again, so a loop that still allocates must be replaced. */
     @Test
     void discardedLoopIsGeneratedAgain() {
         Program program = new Recurrence(Order.of(7, 0, 0), new double[7], DerivativeOrder.VALUE)
@@ -42,7 +40,8 @@ class KernelWarmUpTest {
                 .sumKernels()
                 .program();
         LoopLayout layout = LoopLayout.createUnconstrained(program, new int[] {7, 0, 0});
-        Map<Loop.Shape, Loop> loops = FusedKernel.create(layout, ChunkValues.LANE_COUNT).loops();
+        Map<Loop.Shape, Loop> loops =
+                FusedKernel.create(layout, ChunkValues.LANE_COUNT).loops();
         assertThat(FusedKernel.create(layout, ChunkValues.LANE_COUNT).loops()).isEqualTo(loops);
         assertThat(LoopCompiler.awaitCompilation(loops, 0)).isEqualTo(loops);
 
