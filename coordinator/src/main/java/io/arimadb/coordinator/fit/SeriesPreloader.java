@@ -1,14 +1,19 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.model.Order;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SeriesSummary;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.KeyRangeSet;
 import io.micrometer.core.instrument.Metrics;
@@ -20,13 +25,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has the workers rebuild the chunks and summaries of recently searched long series before the next search needs them:
- * after a change of leader, which includes a restart, and after writes to many chunks. It repeats part of a column's latest
- * search, and discards the models. Any search on a long table cancels it. See journal/preloading.md.
+ * after a column's first search, after a change of leader, which includes a restart, and after writes to many chunks. It repeats
+ * part of the column's latest search, discards the models, and adds the summaries that other plain orders need. Any search on a long table cancels it. See journal/preloading.md.
  */
 final class SeriesPreloader implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SeriesPreloader.class);
     private static final Duration INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_SEARCH_AGE = Duration.ofDays(7);
     private static final int MAX_SEARCH_COUNT = 1000;
@@ -39,9 +50,6 @@ final class SeriesPreloader implements AutoCloseable {
     private final Catalog catalog;
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
-
-    /** Later searches have loaded their snapshots in this epoch. */
-    private final long lastEarlierSearchId;
 
     private final BackgroundLoop loop;
     private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
@@ -57,10 +65,7 @@ final class SeriesPreloader implements AutoCloseable {
         this.catalog = catalog;
         this.seriesSource = seriesSource;
         this.waitTimeout = waitTimeout;
-        lastEarlierSearchId = catalog.getLocalState().getNewestSearches().stream()
-                .mapToLong(Search::id)
-                .findFirst()
-                .orElse(0);
+
         loop = BackgroundLoop.start("preloader", INTERVAL, this::runRound);
     }
 
@@ -105,18 +110,19 @@ final class SeriesPreloader implements AutoCloseable {
     }
 
     private boolean isOutdated(Search search, TableSnapshot table) {
-        long loadedVersion = Math.max(
-                search.id() > lastEarlierSearchId ? search.snapshotVersion() : 0,
-                preloadedVersions.getOrDefault(ColumnId.ofSearch(search), 0L));
+        Long preloadedVersion = preloadedVersions.get(ColumnId.ofSearch(search));
+        if (preloadedVersion == null) {
+            return true;
+        }
+        long loadedVersion = Math.max(search.snapshotVersion(), preloadedVersion);
         KeyRangeSet changedKeys = table.getRangesChangedSince(loadedVersion);
         // A clustered table has a block for each chunk. Later writes, such as appends, would count the same chunk
         // again.
-        return loadedVersion == 0
-                || table.getBlocks().stream()
-                                .filter(block -> block.commitOrder().version() <= loadedVersion
-                                        && changedKeys.overlaps(block.keyRange()))
-                                .count()
-                        >= MIN_CHUNK_COUNT;
+        return table.getBlocks().stream()
+                        .filter(block -> block.commitOrder().version() <= loadedVersion
+                                && changedKeys.overlaps(block.keyRange()))
+                        .count()
+                >= MIN_CHUNK_COUNT;
     }
 
     /** A failure counts as a preload, so that it is not repeated. A cancellation does not. */
@@ -164,10 +170,28 @@ final class SeriesPreloader implements AutoCloseable {
                 .limit(MAX_PLAIN_ORDER_COUNT)
                 .toList();
         List<Long> fitIds = plainIds.isEmpty() ? cheapIds.stream().limit(1).toList() : plainIds;
-        RunningFit.groupBySeries(search, fitIds)
-                .forEach((key, fits) -> new FitGroup(fits, request.fitOptions(), _ -> {})
-                        .runFits(phaseListener -> seriesSource.open(
-                                SearchDefinitions.toSeriesRequest(request, table, key, waitTimeout, phaseListener))));
+        RunningFit.groupBySeries(search, fitIds).forEach((key, fits) -> {
+            Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
+                    SearchDefinitions.toSeriesRequest(request, table, key, waitTimeout, phaseListener));
+            new FitGroup(fits, request.fitOptions(), _ -> {}).runFits(seriesOpener);
+            if (!plainIds.isEmpty()) {
+                summarizeForPlainOrders(() -> seriesOpener.apply(_ -> {}));
+            }
+        });
+    }
+
+    private static void summarizeForPlainOrders(Supplier<TableSeries> seriesOpener) {
+        try (TableSeries series = seriesOpener.get()) {
+            for (int differenceCount = 0; differenceCount <= 2; differenceCount++) {
+                // Orders with two differences read the second level of the summary with one.
+                SeriesSummary.of(
+                        series,
+                        Differencing.of(Order.of(0, differenceCount, 0)),
+                        SeriesSummary.LEVELS.get(differenceCount < 2 ? 1 : 0));
+            }
+        } catch (ArimadbException e) {
+            LOGGER.debug("Cannot summarize a series ahead of its next search: {}", e.getMessage());
+        }
     }
 
     private static Optional<TableSnapshot> findTable(CatalogState state, Search search) {

@@ -127,6 +127,7 @@ class ClusteredSearchTest {
                 await().atMost(Duration.ofMinutes(2))
                         .until(() -> countBlocks(cluster) == Math.ceilDiv(ROW_COUNT, 1024));
                 session.runSearch("(1,1,1)");
+                assertSearchIsPreloaded(cluster, values, 1, ROW_COUNT);
                 List<Integer> keys = IntStream.iterate(7, key -> key < ROW_COUNT, key -> key + 1024)
                         .boxed()
                         .toList();
@@ -136,19 +137,19 @@ class ClusteredSearchTest {
                         + String.join(", ", Lists.transform(keys, key -> "(" + key + ", " + values[key] + ")"))
                         + "; COMMIT");
             }
-            assertSearchIsPreloaded(cluster, values, 2 * ROW_COUNT);
+            assertSearchIsPreloaded(cluster, values, 2, 2 * ROW_COUNT);
 
             cluster.getWorkers().forEach(ProcessNode::kill);
             cluster.getCoordinators().forEach(ProcessNode::kill);
             cluster.startStoppedNodes();
-            assertSearchIsPreloaded(cluster, values, ROW_COUNT);
+            assertSearchIsPreloaded(cluster, values, 1, ROW_COUNT);
         }
     }
 
-    private static void assertSearchIsPreloaded(ProcessCluster cluster, double[] values, long builtRowCount)
-            throws SQLException {
+    private static void assertSearchIsPreloaded(
+            ProcessCluster cluster, double[] values, int preloadCount, long builtRowCount) throws SQLException {
         await().atMost(Duration.ofMinutes(2))
-                .until(() -> SearchSession.fetchMetric(cluster, "arimadb_preloads_total") == 1);
+                .until(() -> SearchSession.fetchMetric(cluster, "arimadb_preloads_total") == preloadCount);
         assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
                 .isEqualTo(builtRowCount);
         runSearch(cluster, "value").assertMatchesSequentialFit(values, 1024, FitOptions.DEFAULT);

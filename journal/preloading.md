@@ -1,0 +1,24 @@
+# Preloading
+
+## Problem
+
+Chunks and summaries were built only when a search needed them. So the first search after a restart, or after a settlement, paid for all of
+them, although the workers had been idle for most of a minute. The first search that drew an order with a slow root also paid for a longer summary, and
+those searches were the whole p95 of the warm ones.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Store summaries beside the blocks | Helps a restart, but not a settlement, and the chunks must still be decoded. It needs a new file format |
+| Build only the chunks in the background | Leaves the summaries, the draws and the compilation of the real code paths |
+| A list of the summaries in use, kept by the estimator | A second description of what a search needs, and lost in a restart |
+| **Repeat the latest search, and discard its models** | Chosen. The catalog already stores it, and it takes the same path as any search. It costs one pass more than needed |
+
+A preload yields to real searches completely: any search on a long table cancels it. Workers cache by chunk, so little is lost.
+Only fits that completed in at most four passes are repeated, so a search that crashes or takes minutes never runs unasked.
+
+The change log was too coarse for this. It divided a block's keys into 256 buckets, so 500 late days marked every chunk as changed, where a quarter was.
+It now uses up to 16,384.
+
+[The release's measurements](release-0.4.0.md) have the times.
