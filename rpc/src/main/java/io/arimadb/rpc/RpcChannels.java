@@ -26,7 +26,8 @@ public final class RpcChannels implements AutoCloseable {
     private final ChannelCredentials credentials;
 
     public RpcChannels(@Nullable TlsFiles tls) {
-        credentials = tls == null ? InsecureChannelCredentials.create() : createCredentials(tls);
+        // One context for all channels: generic credentials would parse the files again for each peer.
+credentials = tls == null ? InsecureChannelCredentials.create() : NettySslContextChannelCredentials.create(tls.createClientContext());
     }
 
     /** Call this before each request, since it also reconnects to a peer that was unreachable. */
@@ -62,17 +63,7 @@ public final class RpcChannels implements AutoCloseable {
         return new Connection(channel, RateLimiter.create(RECONNECTS_PER_SECOND));
     }
 
-    private static ChannelCredentials createCredentials(TlsFiles tls) {
-        try {
-            // One context for all channels: generic credentials would parse the files again for each peer.
-            return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
-                    .keyManager(tls.createKeyManager())
-                    .trustManager(tls.getCaCertificate().toFile())
-                    .build());
-        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-            throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read the TLS files: " + e.getMessage(), e);
-        }
-    }
+
 
     private record Connection(ManagedChannel channel, RateLimiter reconnectLimiter) {}
 }

@@ -1,7 +1,12 @@
 package io.arimadb.rpc;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.CertificateUtils;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -42,4 +47,13 @@ public record TlsFiles(Path directory) {
             return keyManager;
         }
     }
+
+/** Returns the settings of connections to other nodes. */
+public SslContext createClientContext() {
+ try {
+  return GrpcSslContexts.forClient().keyManager(createKeyManager()).trustManager(getCaCertificate().toFile()).build();
+ } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+  throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read the TLS files: " + e.getMessage(), e);
+ }
+}
 }

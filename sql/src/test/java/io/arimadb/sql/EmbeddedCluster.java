@@ -132,7 +132,7 @@ public final class EmbeddedCluster {
                 2,
                 512L << 20,
                 0,
-                null));
+                null, 0));
     }
 
     private static NodeAddress chooseAddress() {

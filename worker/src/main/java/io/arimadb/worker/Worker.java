@@ -1,5 +1,9 @@
 package io.arimadb.worker;
 
+import io.arimadb.rpc.TlsFiles;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.worker.chunk.BulkRows;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.FairExecutor;
@@ -37,7 +41,8 @@ public final class Worker implements AutoCloseable {
     private final int segmentCount;
 
     private final ChunkStore chunkStore;
-    private final RpcChannels channels;
+    private final ChunkService chunkService;
+private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
     private final WorkerWarmUp warmUp;
@@ -62,13 +67,9 @@ public final class Worker implements AutoCloseable {
                 peers,
                 this::getSegmentUsage,
                 blocks::getLostBlockCount);
-        ChunkService chunkService = new ChunkService(
-                chunkStore,
-                blocks::open,
-                bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)),
-                peers,
-                executor,
-                memoryBudget);
+        TlsFiles tls = config.tls();
+chunkService = new ChunkService(chunkStore, blocks::open, bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)), peers, executor, memoryBudget,
+ tls == null ? null : new BulkRows.Config(new NodeAddress(config.bindAddress().host(), config.bulkPort()), tls, membership::getWorkerId));
         SearchActivity activity = new SearchActivity();
         List<BindableService> services = List.of(
                 membership.getWitness(),
@@ -85,7 +86,7 @@ public final class Worker implements AutoCloseable {
                 config.tls() == null ? this::sumBlockBytes : () -> Long.MAX_VALUE,
                 activity,
                 chunkStore,
-                new RedistributionWarmUp(config.tls(), executor, memoryBudget),
+                new RedistributionWarmUp(config.tls(), executor, memoryBudget, chunkService::connectToPeer),
                 peers);
     }
 
@@ -112,6 +113,7 @@ public final class Worker implements AutoCloseable {
         warmUp.close();
         membership.close();
         server.close();
+chunkService.closeBulkTransport();
         channels.close();
         executor.close();
         chunkStore.close();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBudgetBytes off-heap memory for chunks
  * @param diskBudgetBytes disk space for blocks and evicted chunks, or 0 for what the file system offers
  * @param tls null to use neither encryption nor authentication, on loopback only
+ * @param bulkPort the port of the bulk transport, which needs {@code tls}, or 0 for any free one
  */
 public record WorkerConfig(
         Path dataDirectory,
@@ -22,4 +23,4 @@ public record WorkerConfig(
         int segmentCount,
         long memoryBudgetBytes,
         long diskBudgetBytes,
-        @Nullable TlsFiles tls) {}
+        @Nullable TlsFiles tls, int bulkPort) {}

@@ -1,5 +1,8 @@
 package io.arimadb.worker.chunk;
 
+import org.jspecify.annotations.Nullable;
+import io.arimadb.rpc.proto.BulkPort;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
@@ -54,6 +57,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BlockSliceReader sliceReader;
     private final RelayBatcher relay;
     private final BufferPool buffers;
+private final @Nullable BulkRows bulk;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
     private final Preemptions preemptions = new Preemptions(System::nanoTime);
@@ -63,9 +67,13 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             Function<BlockId, Block> blockOpener,
             Consumer<byte[]> blockSink,
             WorkerDirectory directory,
-            FairExecutor executor,
-            MemoryBudget budget) {
-        this.budget = budget;
+            FairExecutor executor, MemoryBudget budget) {
+this(store, blockOpener, blockSink, directory, executor, budget, null);
+}
+
+/** With {@code bulkConfig}, long sorts send and receive their rows on the bulk transport, until {@link #closeBulkTransport}. */
+public ChunkService(ChunkStore store, Function<BlockId, Block> blockOpener, Consumer<byte[]> blockSink, WorkerDirectory directory, FairExecutor executor, MemoryBudget budget, BulkRows.@Nullable Config bulkConfig) {
+this.budget = budget;
         this.statistics = new BudgetedCache(budget, "the summaries of chunks", budget.getMaxShareBytes() / 2);
         this.partialSums = new PartialSums(statistics);
         this.store = store;
@@ -73,8 +81,9 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.peers = new ChunkClient(directory);
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
-        RowFetcher fetcher = new RowFetcher(peers);
         this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
+this.bulk = bulkConfig == null ? null : new BulkRows(bulkConfig, peers, sliceReader, buffers, budget);
+RowFetcher fetcher = new RowFetcher(peers, bulk);
         // Several responses share the buffers, so the lease is left to the garbage collector.
         this.relay = new RelayBatcher(request -> fetcher.fetchRows(
                 request.toBuilder().clearRelayedSources().build(),
@@ -86,8 +95,22 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.rangeSorter = new RangeSorter(exchange, blockSink);
     }
 
-    @Override
-    public void sortRanges(SortRangesRequest request, StreamObserver<SortRangesResponse> observer) {
+    /** Starts opening the connections through which rows come from a worker. */
+public void connectToPeer(int workerId) {
+ peers.directory().getChannel(workerId);
+ if (bulk != null) { bulk.startConnecting(workerId); }
+}
+
+public void closeBulkTransport() {
+ if (bulk != null) { bulk.close(); }
+}
+
+@Override
+public void getBulkPort(Acknowledgement request, StreamObserver<BulkPort> observer) {
+ RpcCalls.respond(observer, () -> BulkPort.newBuilder().setPort(bulk == null ? 0 : bulk.getPort()).build());
+}
+
+@Override public void sortRanges(SortRangesRequest request, StreamObserver<SortRangesResponse> observer) {
         RpcCalls.respondInterruptibly(observer, () -> rangeSorter.sortRanges(request));
     }
 

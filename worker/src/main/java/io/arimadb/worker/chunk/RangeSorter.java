@@ -25,7 +25,10 @@ import java.util.stream.IntStream;
  * @param blockSink makes an encoded block durable on this worker
  */
 record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
-    SortRangesResponse sortRanges(SortRangesRequest request) {
+    /** The sort of a short series uses gRPC, so that it does not queue behind a long one. */
+private static final int MIN_BULK_ROW_COUNT = 1 << 18;
+
+SortRangesResponse sortRanges(SortRangesRequest request) {
         List<ColumnType> types = request.getColumnTypeCodesList().stream()
                 .map(ColumnType::fromCode)
                 .toList();
@@ -37,7 +40,7 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                         .boxed()
                         .toList())
                 .addAllRanges(Lists.transform(ranges, SortRangesRequest.Range::getKeys))
-                .setTombstones(request.getTombstones())
+                .setTombstones(request.getTombstones()).setIsBulk( ranges.stream().mapToLong(SortRangesRequest.Range::getRowCount).sum() >= MIN_BULK_ROW_COUNT)
                 .build();
         IntSummaryStatistics rowCounts =
                 ranges.stream().mapToInt(SortRangesRequest.Range::getRowCount).summaryStatistics();

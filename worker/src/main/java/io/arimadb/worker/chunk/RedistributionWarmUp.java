@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import java.util.function.IntConsumer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * Gets the code of clustering and of chunk builds compiled before a search waits for it, by counting, sorting and decoding synthetic blocks. It has its
  * own loopback server, and stores nothing.
  */
-public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget) {
+public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget, IntConsumer peerConnector) {
     private static final int ROUND_COUNT = 24;
     private static final int BLOCK_COUNT = 64;
     private static final int BLOCKS_PER_SOURCE = 8;
@@ -106,12 +108,12 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
     }
 
     /** The TLS handshakes of a first exchange take seconds on one core. An idle connection sends nothing. */
-    private static void connectToPeers(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
+    private void connectToPeers(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
         Set<Integer> workerIds = peers.getAddresses().keySet();
         if (workerIds.size() <= MAX_CONNECTED_PEER_COUNT) {
             for (int workerId : workerIds) {
                 idleWait.waitUntilIdle();
-                peers.getChannel(workerId);
+                peerConnector.accept(workerId);
                 Thread.sleep(CONNECTION_INTERVAL);
             }
         }

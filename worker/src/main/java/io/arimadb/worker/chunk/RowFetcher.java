@@ -1,5 +1,8 @@
 package io.arimadb.worker.chunk;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -21,9 +24,11 @@ final class RowFetcher {
     private static final int MAX_CONCURRENT_FETCHES = 8;
 
     private final ChunkClient peers;
+private final @Nullable BulkRows bulk;
     private final SourceSelector selector = new SourceSelector(Ticker.systemTicker());
 
-    RowFetcher(ChunkClient peers) {
+    RowFetcher(ChunkClient peers, @Nullable BulkRows bulk) {
+this.bulk = bulk;
         this.peers = peers;
     }
 
@@ -99,8 +104,9 @@ final class RowFetcher {
     private FetchRowsResponse fetchFromWorker(int workerId, FetchRowsRequest request, BufferLease lease) {
         long startNanos = System.nanoTime();
         try {
-            FetchRowsResponse response =
-                    peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request));
+            FetchRowsResponse response = Optional.ofNullable(request.getIsBulk() ? bulk : null)
+ .flatMap(transport -> transport.tryFetchRows(workerId, request, lease))
+ .orElseGet(() -> peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)));
             selector.recordLatency(workerId, System.nanoTime() - startNanos);
             return response;
         } catch (ArimadbException e) {

@@ -1,0 +1,84 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.TlsFiles;
+import java.io.IOException;
+import java.util.function.IntSupplier;
+import io.arimadb.rpc.bulk.BulkClient;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.NodeAddress;
+import static java.util.Objects.requireNonNull;
+import io.arimadb.rpc.proto.FetchRowsResponse;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.bulk.BulkServer;
+import java.nio.ByteBuffer;
+import io.micrometer.core.instrument.Metrics;
+
+/** Both ends of {@code FetchRows} on the bulk transport. A response is the length and the slices of each range. Thread-safe. */
+public final class BulkRows implements AutoCloseable {
+    private final BlockSliceReader sliceReader;
+    private final BufferPool buffers;
+    private final MemoryBudget budget;
+    private final BulkClient client;
+    private final BulkServer server;
+
+    /** Where the bulk transport listens, and as which worker. */
+    public record Config(NodeAddress bindAddress, TlsFiles tls, IntSupplier workerId) {}
+
+    BulkRows(Config config, ChunkClient peers, BlockSliceReader sliceReader, BufferPool buffers, MemoryBudget budget) {
+        this.sliceReader = sliceReader;
+        this.buffers = buffers;
+        this.budget = budget;
+        client = new BulkClient(config.tls, workerId -> {
+            int port = peers.call(workerId, stub -> stub.getBulkPort(Acknowledgement.getDefaultInstance())).getPort();
+            return new NodeAddress(requireNonNull(peers.directory().getAddresses().get(workerId)).host(), port);
+        });
+        server = new BulkServer(config.bindAddress, config.tls, config.workerId, this::computeResponse);
+    }
+
+    int getPort() {
+        return server.getPort();
+    }
+
+    void startConnecting(int workerId) {
+        client.startConnecting(workerId);
+    }
+
+    /** Returns empty if the worker has to be called through gRPC. */
+    Optional<FetchRowsResponse> tryFetchRows(int workerId, FetchRowsRequest request, BufferLease lease) {
+        return client.tryCall(workerId, request.toByteArray(), socket -> {
+            FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
+            for (int index = 0; index < request.getRangesCount(); index++) {
+                response.addEncodedRows(lease.fillBuffers(buffer -> socket.readBytes(buffer, 0, buffer.length), socket.readLength()));
+            }
+            Metrics.counter("arimadb.bulk.calls").increment();
+            return response.build();
+        });
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        server.close();
+    }
+
+    private BulkServer.Response computeResponse(byte[] request) throws IOException {
+        BufferLease lease = buffers.openLease();
+        FetchRowsResponse response = sliceReader.fetchRows(FetchRowsRequest.parseFrom(request), lease);
+        return socket -> {
+            // As in ChunkService.fetchRows, a sender must not wait for memory.
+            try (var _ = budget.chargeBytes("(transfers)", "sending rows", response.getSerializedSize())) {
+                for (ByteString rows : response.getEncodedRowsList()) {
+                    socket.writeInt(rows.size());
+                    for (ByteBuffer piece : rows.asReadOnlyByteBufferList()) {
+                        socket.writeBytes(piece);
+                    }
+                }
+            }
+            lease.releaseBuffers();
+        };
+    }
+}
