@@ -1,18 +1,13 @@
 package io.arimadb.rpc;
 
 import com.google.common.util.concurrent.RateLimiter;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
-import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +22,9 @@ public final class RpcChannels implements AutoCloseable {
 
     public RpcChannels(@Nullable TlsFiles tls) {
         // One context for all channels: generic credentials would parse the files again for each peer.
-credentials = tls == null ? InsecureChannelCredentials.create() : NettySslContextChannelCredentials.create(tls.createClientContext());
+        credentials = tls == null
+                ? InsecureChannelCredentials.create()
+                : NettySslContextChannelCredentials.create(tls.createClientContext());
     }
 
     /** Call this before each request, since it also reconnects to a peer that was unreachable. */
@@ -62,8 +59,6 @@ credentials = tls == null ? InsecureChannelCredentials.create() : NettySslContex
                 .build();
         return new Connection(channel, RateLimiter.create(RECONNECTS_PER_SECOND));
     }
-
-
 
     private record Connection(ManagedChannel channel, RateLimiter reconnectLimiter) {}
 }

@@ -3,10 +3,9 @@ package io.arimadb.rpc;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
-
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.grpc.util.CertificateUtils;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -48,12 +47,15 @@ public record TlsFiles(Path directory) {
         }
     }
 
-/** Returns the settings of connections to other nodes. */
-public SslContext createClientContext() {
- try {
-  return GrpcSslContexts.forClient().keyManager(createKeyManager()).trustManager(getCaCertificate().toFile()).build();
- } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-  throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read the TLS files: " + e.getMessage(), e);
- }
-}
+    /** Returns the settings of connections to other nodes. */
+    public SslContext createClientContext() {
+        try {
+            return GrpcSslContexts.forClient()
+                    .keyManager(createKeyManager())
+                    .trustManager(getCaCertificate().toFile())
+                    .build();
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw new ArimadbException(ErrorCode.IO_ERROR, "cannot read the TLS files: " + e.getMessage(), e);
+        }
+    }
 }

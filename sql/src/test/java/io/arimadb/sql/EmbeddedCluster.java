@@ -132,7 +132,8 @@ public final class EmbeddedCluster {
                 2,
                 512L << 20,
                 0,
-                null, 0));
+                null,
+                0));
     }
 
     private static NodeAddress chooseAddress() {

@@ -1,21 +1,20 @@
 package io.arimadb.worker;
 
-import io.arimadb.rpc.TlsFiles;
-import io.arimadb.rpc.NodeAddress;
-import io.arimadb.worker.chunk.BulkRows;
-
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.TlsFiles;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.WorkerIdCheck;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.worker.block.BlockScrubber;
 import io.arimadb.worker.block.BlockService;
 import io.arimadb.worker.block.BlockStore;
+import io.arimadb.worker.chunk.BulkRows;
 import io.arimadb.worker.chunk.ChunkService;
 import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
@@ -30,7 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** One worker process: a machine's segments, with their blocks and chunks, behind one RPC port. */
+/** One worker process: a machine's segments, with their blocks and chunks. */
 public final class Worker implements AutoCloseable {
 
     private final FairExecutor executor =
@@ -42,7 +41,7 @@ public final class Worker implements AutoCloseable {
 
     private final ChunkStore chunkStore;
     private final ChunkService chunkService;
-private final RpcChannels channels;
+    private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
     private final WorkerWarmUp warmUp;
@@ -68,8 +67,19 @@ private final RpcChannels channels;
                 this::getSegmentUsage,
                 blocks::getLostBlockCount);
         TlsFiles tls = config.tls();
-chunkService = new ChunkService(chunkStore, blocks::open, bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)), peers, executor, memoryBudget,
- tls == null ? null : new BulkRows.Config(new NodeAddress(config.bindAddress().host(), config.bulkPort()), tls, membership::getWorkerId));
+        chunkService = new ChunkService(
+                chunkStore,
+                blocks::open,
+                bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)),
+                peers,
+                executor,
+                memoryBudget,
+                tls == null
+                        ? null
+                        : new BulkRows.Config(
+                                new NodeAddress(config.bindAddress().host(), config.bulkPort()),
+                                tls,
+                                membership::getWorkerId));
         SearchActivity activity = new SearchActivity();
         List<BindableService> services = List.of(
                 membership.getWitness(),
@@ -113,7 +123,7 @@ chunkService = new ChunkService(chunkStore, blocks::open, bytes -> BlockService.
         warmUp.close();
         membership.close();
         server.close();
-chunkService.closeBulkTransport();
+        chunkService.closeBulkTransport();
         channels.close();
         executor.close();
         chunkStore.close();

@@ -23,4 +23,5 @@ public record WorkerConfig(
         int segmentCount,
         long memoryBudgetBytes,
         long diskBudgetBytes,
-        @Nullable TlsFiles tls, int bulkPort) {}
+        @Nullable TlsFiles tls,
+        int bulkPort) {}

@@ -52,10 +52,11 @@ final class WorkerWarmUp implements AutoCloseable {
                         () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait)),
                 startStep("Draw", MIN_BLOCK_BYTES, () -> DrawWarmUp.runRounds(idleWait)),
                 startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
-                startStep(
-                        "Redistribution",
-                        MIN_REDISTRIBUTION_BLOCK_BYTES,
-                        () -> redistribution.runRounds(idleWait, peers)));
+                startStep("Redistribution", MIN_REDISTRIBUTION_BLOCK_BYTES, () -> {
+                    redistribution.runRounds(idleWait);
+                    LOGGER.info("Redistribution warm-up finished");
+                    redistribution.connectToPeers(idleWait, peers);
+                }));
     }
 
     @Override

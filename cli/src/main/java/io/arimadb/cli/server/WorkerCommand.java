@@ -1,7 +1,5 @@
 package io.arimadb.cli.server;
 
-import java.util.Objects;
-
 import com.google.common.base.Ascii;
 import io.arimadb.cli.client.Addresses;
 import io.arimadb.common.DiskMonitor;
@@ -11,6 +9,7 @@ import io.arimadb.worker.WorkerConfig;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,8 +22,8 @@ import picocli.CommandLine.Option;
 /** {@code arimadb worker}. */
 @Command(name = "worker", description = "Runs one worker in the foreground.")
 public final class WorkerCommand implements Callable<Integer> {
-private static final int DEFAULT_RPC_PORT = 7410;
-private static final int DEFAULT_BULK_PORT = 7411;
+    private static final int DEFAULT_RPC_PORT = 7410;
+    private static final int DEFAULT_BULK_PORT = 7411;
 
     @Mixin
     NodeOptions node;
@@ -40,8 +39,13 @@ private static final int DEFAULT_BULK_PORT = 7411;
     @Option(names = "--rpc-port", paramLabel = "PORT", description = "For other nodes (default: ${DEFAULT-VALUE}).")
     int rpcPort = DEFAULT_RPC_PORT;
 
-@Option(names = "--bulk-port", paramLabel = "PORT", description = "For the rows that other workers sort, with --tls-dir (default: 7411, or any free port if --rpc-port is changed).")
-@Nullable Integer bulkPort;
+    @Option(
+            names = "--bulk-port",
+            paramLabel = "PORT",
+            description =
+                    "For the rows that other workers sort, with --tls-dir (default: 7411, or any free port if --rpc-port is changed).")
+    @Nullable
+    Integer bulkPort;
 
     @Option(
             names = "--http-port",
@@ -76,8 +80,9 @@ private static final int DEFAULT_BULK_PORT = 7411;
                 segmentCount,
                 memoryBudgetBytes,
                 diskBudgetBytes,
-                node.getTlsFiles(), Objects.requireNonNullElse(bulkPort, rpcPort == DEFAULT_RPC_PORT ? DEFAULT_BULK_PORT : 0));
-String description = "worker at " + config.advertisedAddress() + " with " + segmentCount + " segments";
+                node.getTlsFiles(),
+                Objects.requireNonNullElse(bulkPort, rpcPort == DEFAULT_RPC_PORT ? DEFAULT_BULK_PORT : 0));
+        String description = "worker at " + config.advertisedAddress() + " with " + segmentCount + " segments";
         return node.runNode(httpPort, () -> {
             Worker worker = Worker.start(config);
             DiskMonitor disk = new DiskMonitor(config.dataDirectory());

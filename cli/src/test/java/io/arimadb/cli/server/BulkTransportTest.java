@@ -1,35 +1,35 @@
 package io.arimadb.cli.server;
 
-import io.arimadb.rpc.bulk.BulkServer;
-import io.arimadb.common.ArimadbException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.concurrent.FutureTask;
-import io.arimadb.common.Blocking;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.io.TempDir;
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.io.Closer;
-import java.util.Random;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.TlsFiles;
 import io.arimadb.rpc.bulk.BulkClient;
-import io.arimadb.rpc.NodeAddress;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import io.arimadb.common.ErrorCode;
-import java.util.Optional;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.arimadb.common.TaskGroup;
+import io.arimadb.rpc.bulk.BulkServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-
-import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Tests the bulk transport on loopback. It is in this package because it needs certificates. */
 class BulkTransportTest {
@@ -56,11 +56,17 @@ class BulkTransportTest {
     void concurrentCallsShareOneConnection() throws Exception {
         BulkClient client = connect(createCertificates("own"));
         Random random = new Random(1);
-        List<byte[]> requests = IntStream.of(0, 3, 16_380, 16_384, 16_385, 80_000, 3_000_001).mapToObj(byte[]::new).toList();
+        List<byte[]> requests = IntStream.of(0, 3, 16_380, 16_384, 16_385, 80_000, 3_000_001)
+                .mapToObj(byte[]::new)
+                .toList();
         requests.forEach(random::nextBytes);
 
-        assertThat(TaskGroup.mapConcurrently(requests, request -> callEcho(client, request).orElseThrow())).containsExactlyElementsOf(requests);
-        assertThatThrownBy(() -> callEcho(client, FAILING)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE).hasMessage("the block is missing");
+        assertThat(TaskGroup.mapConcurrently(
+                        requests, request -> callEcho(client, request).orElseThrow()))
+                .containsExactlyElementsOf(requests);
+        assertThatThrownBy(() -> callEcho(client, FAILING))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+                .hasMessage("the block is missing");
         assertThat(callEcho(client, new byte[5])).isPresent();
         assertThat(lookupCount).hasValue(1);
     }
@@ -95,7 +101,8 @@ class BulkTransportTest {
         BulkClient client = createClient(tls);
 
         // The second lookup follows the end of the first connection.
-        await().atMost(Duration.ofMinutes(1)).until(() -> callEcho(client, new byte[5]).isPresent() || lookupCount.get() > 1);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> callEcho(client, new byte[5]).isPresent() || lookupCount.get() > 1);
 
         assertThat(servedCount).hasValue(0);
     }
@@ -108,7 +115,8 @@ class BulkTransportTest {
         startServer(tls, WORKER_ID);
         BulkClient client = createClient(foreign);
 
-        await().atMost(Duration.ofMinutes(2)).until(() -> callEcho(client, new byte[5]).isPresent() || lookupCount.get() > 1);
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> callEcho(client, new byte[5]).isPresent() || lookupCount.get() > 1);
 
         assertThat(servedCount).hasValue(0);
     }
@@ -154,7 +162,8 @@ class BulkTransportTest {
     }
 
     private static void waitUntilConnected(BulkClient client) {
-        await().atMost(Duration.ofMinutes(1)).until(() -> callEcho(client, new byte[0]).isPresent());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> callEcho(client, new byte[0]).isPresent());
     }
 
     private static Optional<byte[]> callEcho(BulkClient client, byte[] request) {

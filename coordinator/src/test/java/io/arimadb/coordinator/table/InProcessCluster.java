@@ -104,7 +104,8 @@ public final class InProcessCluster implements AutoCloseable {
                 SEGMENT_COUNT,
                 MEMORY_BUDGET_BYTES,
                 diskBudgetBytes,
-                null, 0));
+                null,
+                0));
         link.setTargetPort(worker.getPort());
         runningWorkers.put(workerId, worker);
         waitUntil(() -> membership.isLive(workerId));

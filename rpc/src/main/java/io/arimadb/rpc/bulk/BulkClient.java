@@ -1,31 +1,30 @@
 package io.arimadb.rpc.bulk;
 
-import io.arimadb.rpc.TlsFiles;
-import java.time.Duration;
-import org.slf4j.Logger;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
-import io.arimadb.common.Blocking;
-import io.arimadb.common.ArimadbException;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import io.arimadb.common.ErrorCode;
-import org.slf4j.LoggerFactory;
-import java.io.IOException;
-import io.arimadb.rpc.NodeAddress;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
-import java.util.Map;
-import java.net.InetSocketAddress;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.TlsFiles;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One connection to the {@link BulkServer} of each peer. Connections are opened in the background, so no call waits for a
@@ -148,7 +147,10 @@ public final class BulkClient implements AutoCloseable {
             return true;
         } catch (IOException | RuntimeException e) {
             Blocking.checkInterrupted();
-            LOGGER.info("Cannot connect to the bulk port of worker {}, so its rows come through gRPC: {}", workerId, e.toString());
+            LOGGER.info(
+                    "Cannot connect to the bulk port of worker {}, so its rows come through gRPC: {}",
+                    workerId,
+                    e.toString());
             Thread.sleep(RETRY_DELAY);
             peer.needsConnection.set(true);
             return false;
@@ -159,7 +161,8 @@ public final class BulkClient implements AutoCloseable {
         SocketChannel channel = SocketChannel.open();
         TlsSocket socket = new TlsSocket(channel, context.newEngine(ByteBufAllocator.DEFAULT, TlsFiles.NODE_NAME, 0));
         try {
-            channel.socket().connect(new InetSocketAddress(address.host(), address.port()), (int) CONNECT_TIMEOUT.toMillis());
+            channel.socket()
+                    .connect(new InetSocketAddress(address.host(), address.port()), (int) CONNECT_TIMEOUT.toMillis());
             socket.runHandshake();
             return socket;
         } catch (IOException | RuntimeException e) {

@@ -1,29 +1,28 @@
 package io.arimadb.rpc.bulk;
 
-import io.arimadb.rpc.TlsFiles;
-import java.time.Duration;
-import org.slf4j.Logger;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import io.arimadb.common.ArimadbException;
-import java.security.GeneralSecurityException;
-import io.arimadb.common.ErrorCode;
-import org.slf4j.LoggerFactory;
-import java.io.IOException;
-import java.util.function.IntSupplier;
-import io.arimadb.rpc.NodeAddress;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
-import java.net.InetSocketAddress;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.TlsFiles;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves large responses to other workers, over mutual TLS and with far less code than a gRPC call (journal/exchange.md). A
@@ -63,10 +62,13 @@ public final class BulkServer implements AutoCloseable {
         this.handler = handler;
         try {
             context = GrpcSslContexts.configure(SslContextBuilder.forServer(tls.createKeyManager()))
-                    .trustManager(tls.getCaCertificate().toFile()).clientAuth(ClientAuth.REQUIRE).build();
+                    .trustManager(tls.getCaCertificate().toFile())
+                    .clientAuth(ClientAuth.REQUIRE)
+                    .build();
             listener = ServerSocketChannel.open().bind(new InetSocketAddress(address.host(), address.port()), BACKLOG);
         } catch (IOException | GeneralSecurityException e) {
-            throw new ArimadbException(ErrorCode.IO_ERROR, "cannot listen on the bulk port " + address + ": " + e.getMessage(), e);
+            throw new ArimadbException(
+                    ErrorCode.IO_ERROR, "cannot listen on the bulk port " + address + ": " + e.getMessage(), e);
         }
         threads.execute(this::acceptConnections);
     }

@@ -1,17 +1,15 @@
 package io.arimadb.rpc.bulk;
 
-import java.time.Duration;
-import java.io.UncheckedIOException;
-
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import com.google.common.primitives.Ints;
-
 import io.grpc.netty.shaded.io.netty.util.ReferenceCountUtil;
 import java.io.Closeable;
 import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
@@ -31,8 +29,8 @@ public final class TlsSocket implements Closeable {
     private static final int BATCH_BYTES = 4 * PACKET_BYTES;
 
     private static final int KEEPALIVE_SECONDS = 5;
-private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
-private static final int MAX_FIELD_BYTES = 64 << 20;
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_FIELD_BYTES = 64 << 20;
 
     private final SocketChannel channel;
     private final SSLEngine engine;
@@ -44,28 +42,29 @@ private static final int MAX_FIELD_BYTES = 64 << 20;
     TlsSocket(SocketChannel channel, SSLEngine engine) {
         this.channel = channel;
         this.engine = engine;
-        received = ByteBuffer.allocateDirect(engine.getUseClientMode() ? BATCH_BYTES : PACKET_BYTES).flip();
+        received = ByteBuffer.allocateDirect(engine.getUseClientMode() ? BATCH_BYTES : PACKET_BYTES)
+                .flip();
         unsent = ByteBuffer.allocateDirect(engine.getUseClientMode() ? PACKET_BYTES : BATCH_BYTES);
     }
 
     /** Closes the socket if the peer has not authenticated within {@link #HANDSHAKE_TIMEOUT}. */
-void runHandshake() throws IOException {
- Thread watchdog = Thread.startVirtualThread(() -> {
-   try {
-     Thread.sleep(HANDSHAKE_TIMEOUT);
-     channel.close();
-   } catch (InterruptedException | IOException e) {
-     // The handshake has ended.
-   }
- });
- try {
-   exchangeKeys();
- } finally {
-   watchdog.interrupt();
- }
-}
+    void runHandshake() throws IOException {
+        Thread watchdog = Thread.startVirtualThread(() -> {
+            try {
+                Thread.sleep(HANDSHAKE_TIMEOUT);
+                channel.close();
+            } catch (InterruptedException | IOException e) {
+                // The handshake has ended.
+            }
+        });
+        try {
+            exchangeKeys();
+        } finally {
+            watchdog.interrupt();
+        }
+    }
 
-private void exchangeKeys() throws IOException {
+    private void exchangeKeys() throws IOException {
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true)
                 .setOption(StandardSocketOptions.SO_KEEPALIVE, true)
                 .setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
@@ -119,27 +118,27 @@ private void exchangeKeys() throws IOException {
     }
 
     /** Writes {@code bytes} after their length. */
-void writeField(byte[] bytes) throws IOException {
- writeInt(bytes.length);
- writeBytes(ByteBuffer.wrap(bytes));
-}
+    void writeField(byte[] bytes) throws IOException {
+        writeInt(bytes.length);
+        writeBytes(ByteBuffer.wrap(bytes));
+    }
 
-byte[] readField() throws IOException {
- byte[] bytes = new byte[readLength()];
- readBytes(bytes, 0, bytes.length);
- return bytes;
-}
+    byte[] readField() throws IOException {
+        byte[] bytes = new byte[readLength()];
+        readBytes(bytes, 0, bytes.length);
+        return bytes;
+    }
 
-/** Reads an int that must be the length of a message. */
-public int readLength() throws IOException {
- int length = readInt();
- if (length < 0 || length > MAX_FIELD_BYTES) {
-   throw new IOException("field length is %d, expected 0 to %d".formatted(length, MAX_FIELD_BYTES));
- }
- return length;
-}
+    /** Reads an int that must be the length of a message. */
+    public int readLength() throws IOException {
+        int length = readInt();
+        if (length < 0 || length > MAX_FIELD_BYTES) {
+            throw new IOException("field length is %d, expected 0 to %d".formatted(length, MAX_FIELD_BYTES));
+        }
+        return length;
+    }
 
-void flush() throws IOException {
+    void flush() throws IOException {
         while (unencrypted.position() > 0) {
             encryptRecord();
         }
@@ -148,13 +147,13 @@ void flush() throws IOException {
 
     @Override
     public void close() {
- ReferenceCountUtil.release(engine);
- try {
-  channel.close();
- } catch (IOException e) {
-  throw new UncheckedIOException(e);
- }
-}
+        ReferenceCountUtil.release(engine);
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     private void encryptRecord() throws IOException {
         if (unsent.remaining() < PACKET_BYTES) {
@@ -174,22 +173,24 @@ void flush() throws IOException {
         unsent.clear();
     }
 
-private void decryptRecord() throws IOException {
- SSLEngineResult result = engine.unwrap(received, decrypted.compact());
- decrypted.flip();
- SSLEngineResult.HandshakeStatus next = result.getHandshakeStatus();
- if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
-   throw new EOFException("the peer closed the TLS session");
- } else if (next == SSLEngineResult.HandshakeStatus.NEED_TASK) {
-   engine.getDelegatedTask().run();
- } else if (next == SSLEngineResult.HandshakeStatus.NEED_WRAP) {
-   encryptRecord();
-   sendRecords();
- } else if (result.bytesConsumed() == 0 && result.bytesProduced() == 0 && next != SSLEngineResult.HandshakeStatus.FINISHED) {
-   if (channel.read(received.compact()) < 0) {
-     throw new EOFException("the peer closed the connection");
-   }
-   received.flip();
- }
-}
+    private void decryptRecord() throws IOException {
+        SSLEngineResult result = engine.unwrap(received, decrypted.compact());
+        decrypted.flip();
+        SSLEngineResult.HandshakeStatus next = result.getHandshakeStatus();
+        if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+            throw new EOFException("the peer closed the TLS session");
+        } else if (next == SSLEngineResult.HandshakeStatus.NEED_TASK) {
+            engine.getDelegatedTask().run();
+        } else if (next == SSLEngineResult.HandshakeStatus.NEED_WRAP) {
+            encryptRecord();
+            sendRecords();
+        } else if (result.bytesConsumed() == 0
+                && result.bytesProduced() == 0
+                && next != SSLEngineResult.HandshakeStatus.FINISHED) {
+            if (channel.read(received.compact()) < 0) {
+                throw new EOFException("the peer closed the connection");
+            }
+            received.flip();
+        }
+    }
 }

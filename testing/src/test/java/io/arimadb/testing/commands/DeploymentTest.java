@@ -1,18 +1,12 @@
 package io.arimadb.testing.commands;
 
-import java.sql.Statement;
-import io.arimadb.cli.cluster.LocalNode;
-import java.util.Set;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.DriverManager;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LaunchSettings;
 import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.cluster.LocalNode;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.rpc.TlsFiles;
 import io.arimadb.testing.Programs;
@@ -24,10 +18,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -102,37 +101,56 @@ class DeploymentTest {
     }
 
     /** The first sort may find no bulk connection, and then opens it. */
-@Test
-void workersSortThroughTheirBulkPorts() throws Exception {
- TlsFiles tls = new TlsFiles(directory.resolve("tls"));
- Arimadb.runCommand(Map.of(), "certs create --hosts 127.0.0.1 --tls-dir", tls.directory()).checkSuccess();
- List<NodeSpec> nodes = LocalCluster.configure(directory, new ClusterOptions(0, 1, 2, null, null), LaunchSettings.DEFAULT, true).getNodes().stream().map(LocalNode::getSpec).toList();
- NodeSpec coordinator = nodes.getFirst();
- Path passwordFile = Files.writeString(directory.resolve("secret"), "secret");
- startNode(coordinator, coordinator, "--index=0", "--replication-factor=1", "--password-file=" + passwordFile, "--port=" + coordinator.sqlPort(), "--raft-port=" + coordinator.raftPort());
- for (NodeSpec worker : nodes.subList(1, 3)) {
-   startNode(worker, coordinator, "--memory-budget=256M", "--segments=1");
- }
- for (NodeSpec node : nodes) {
-   await().atMost(Duration.ofMinutes(5)).ignoreExceptions().until(() -> fetchPage(tls, node, "/health").contains("\"ok\""));
- }
+    @Test
+    void workersSortThroughTheirBulkPorts() throws Exception {
+        TlsFiles tls = new TlsFiles(directory.resolve("tls"));
+        Arimadb.runCommand(Map.of(), "certs create --hosts 127.0.0.1 --tls-dir", tls.directory())
+                .checkSuccess();
+        List<NodeSpec> nodes = LocalCluster.configure(
+                        directory, new ClusterOptions(0, 1, 2, null, null), LaunchSettings.DEFAULT, true)
+                .getNodes()
+                .stream()
+                .map(LocalNode::getSpec)
+                .toList();
+        NodeSpec coordinator = nodes.getFirst();
+        Path passwordFile = Files.writeString(directory.resolve("secret"), "secret");
+        startNode(
+                coordinator,
+                coordinator,
+                "--index=0",
+                "--replication-factor=1",
+                "--password-file=" + passwordFile,
+                "--port=" + coordinator.sqlPort(),
+                "--raft-port=" + coordinator.raftPort());
+        for (NodeSpec worker : nodes.subList(1, 3)) {
+            startNode(worker, coordinator, "--memory-budget=256M", "--segments=1");
+        }
+        for (NodeSpec node : nodes) {
+            await().atMost(Duration.ofMinutes(5))
+                    .ignoreExceptions()
+                    .until(() -> fetchPage(tls, node, "/health").contains("\"ok\""));
+        }
 
- try (Connection connection = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + coordinator.sqlPort() + "/arimadb", "arimadb", "secret");
-      Statement statement = connection.createStatement()) {
-   List<String> models = new ArrayList<>();
-   for (String table : List.of("in_order", "shuffled", "shuffled_again")) {
-     statement.execute("SELECT * FROM arima_generate('%s', 3000000, shuffle => %s)".formatted(table, !table.equals("in_order")));
-     ResultSet fit = statement.executeQuery("SELECT * FROM arima_fit('%s', 'value', '(1,0,1)')".formatted(table));
-     fit.next();
-     models.add(fit.getString("ar_params") + fit.getString("ma_params") + fit.getString("log_likelihood"));
-   }
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:" + coordinator.sqlPort() + "/arimadb", "arimadb", "secret");
+                Statement statement = connection.createStatement()) {
+            List<String> models = new ArrayList<>();
+            for (String table : List.of("in_order", "shuffled", "shuffled_again")) {
+                statement.execute("SELECT * FROM arima_generate('%s', 3000000, shuffle => %s)"
+                        .formatted(table, !table.equals("in_order")));
+                ResultSet fit =
+                        statement.executeQuery("SELECT * FROM arima_fit('%s', 'value', '(1,0,1)')".formatted(table));
+                fit.next();
+                models.add(fit.getString("ar_params") + fit.getString("ma_params") + fit.getString("log_likelihood"));
+            }
 
-   assertThat(Set.copyOf(models)).hasSize(1);
- }
- assertThat(fetchPage(tls, nodes.get(1), "/metrics") + fetchPage(tls, nodes.get(2), "/metrics")).contains("arimadb_bulk_calls_total");
-}
+            assertThat(Set.copyOf(models)).hasSize(1);
+        }
+        assertThat(fetchPage(tls, nodes.get(1), "/metrics") + fetchPage(tls, nodes.get(2), "/metrics"))
+                .contains("arimadb_bulk_calls_total");
+    }
 
-/** Configures a cluster for its ports alone. */
+    /** Configures a cluster for its ports alone. */
     private LocalCluster reservePorts() throws IOException {
         return LocalCluster.configure(directory, new ClusterOptions(0, 1, 1, null, null), LaunchSettings.DEFAULT, true);
     }

@@ -16,27 +16,27 @@ final class BufferLease {
     private final List<byte[]> buffers = new ArrayList<>();
 
     interface Filler {
-/** Overwrites all of {@code buffer}. */
-void fillBuffer(byte[] buffer) throws IOException;
-}
+        /** Overwrites all of {@code buffer}. */
+        void fillBuffer(byte[] buffer) throws IOException;
+    }
 
-BufferLease(BufferPool pool) {
+    BufferLease(BufferPool pool) {
         this.pool = pool;
     }
 
     /** Returns the next {@code byteCount} bytes of {@code input}, which are valid until {@link #releaseBuffers}. */
     ByteString readBytes(InputStream input, int byteCount) throws IOException {
- return fillBuffers(buffer -> ByteStreams.readFully(input, buffer), byteCount);
-}
+        return fillBuffers(buffer -> ByteStreams.readFully(input, buffer), byteCount);
+    }
 
-/** As {@link #readBytes}, for the bytes that {@code filler} supplies. */
-ByteString fillBuffers(Filler filler, int byteCount) throws IOException {
+    /** As {@link #readBytes}, for the bytes that {@code filler} supplies. */
+    ByteString fillBuffers(Filler filler, int byteCount) throws IOException {
         List<ByteString> pieces = new ArrayList<>();
         for (int offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
             int length = Math.min(BUFFER_BYTES, byteCount - offset);
             byte[] buffer = length == BUFFER_BYTES ? pool.takeBuffer() : new byte[length];
             filler.fillBuffer(buffer);
-// Added after the write, because a canceled call can still be receiving during the release.
+            // Added after the write, because a canceled call can still be receiving during the release.
             if (length == BUFFER_BYTES) {
                 addBuffer(buffer);
             }

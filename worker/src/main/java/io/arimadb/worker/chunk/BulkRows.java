@@ -1,21 +1,22 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.common.MemoryBudget;
-import io.arimadb.rpc.proto.Acknowledgement;
-import io.arimadb.rpc.TlsFiles;
-import java.io.IOException;
-import java.util.function.IntSupplier;
-import io.arimadb.rpc.bulk.BulkClient;
-import io.arimadb.rpc.proto.FetchRowsRequest;
-import io.arimadb.rpc.NodeAddress;
 import static java.util.Objects.requireNonNull;
-import io.arimadb.rpc.proto.FetchRowsResponse;
+
 import com.google.protobuf.ByteString;
-import java.util.Optional;
-import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.TlsFiles;
+import io.arimadb.rpc.bulk.BulkClient;
 import io.arimadb.rpc.bulk.BulkServer;
-import java.nio.ByteBuffer;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.FetchRowsRequest;
+import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /** Both ends of {@code FetchRows} on the bulk transport. A response is the length and the slices of each range. Thread-safe. */
 public final class BulkRows implements AutoCloseable {
@@ -33,8 +34,12 @@ public final class BulkRows implements AutoCloseable {
         this.buffers = buffers;
         this.budget = budget;
         client = new BulkClient(config.tls, workerId -> {
-            int port = peers.call(workerId, stub -> stub.getBulkPort(Acknowledgement.getDefaultInstance())).getPort();
-            return new NodeAddress(requireNonNull(peers.directory().getAddresses().get(workerId)).host(), port);
+            int port = peers.call(workerId, stub -> stub.getBulkPort(Acknowledgement.getDefaultInstance()))
+                    .getPort();
+            return new NodeAddress(
+                    requireNonNull(peers.directory().getAddresses().get(workerId))
+                            .host(),
+                    port);
         });
         server = new BulkServer(config.bindAddress, config.tls, config.workerId, this::computeResponse);
     }
@@ -52,7 +57,8 @@ public final class BulkRows implements AutoCloseable {
         return client.tryCall(workerId, request.toByteArray(), socket -> {
             FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
             for (int index = 0; index < request.getRangesCount(); index++) {
-                response.addEncodedRows(lease.fillBuffers(buffer -> socket.readBytes(buffer, 0, buffer.length), socket.readLength()));
+                response.addEncodedRows(
+                        lease.fillBuffers(buffer -> socket.readBytes(buffer, 0, buffer.length), socket.readLength()));
             }
             Metrics.counter("arimadb.bulk.calls").increment();
             return response.build();

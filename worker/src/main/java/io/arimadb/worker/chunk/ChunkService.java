@@ -1,8 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import org.jspecify.annotations.Nullable;
-import io.arimadb.rpc.proto.BulkPort;
-
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
@@ -16,6 +13,7 @@ import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
+import io.arimadb.rpc.proto.BulkPort;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
@@ -41,6 +39,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The worker's side of {@code chunks.proto}. */
 public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
@@ -57,7 +56,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final BlockSliceReader sliceReader;
     private final RelayBatcher relay;
     private final BufferPool buffers;
-private final @Nullable BulkRows bulk;
+    private final @Nullable BulkRows bulk;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
     private final Preemptions preemptions = new Preemptions(System::nanoTime);
@@ -67,13 +66,21 @@ private final @Nullable BulkRows bulk;
             Function<BlockId, Block> blockOpener,
             Consumer<byte[]> blockSink,
             WorkerDirectory directory,
-            FairExecutor executor, MemoryBudget budget) {
-this(store, blockOpener, blockSink, directory, executor, budget, null);
-}
+            FairExecutor executor,
+            MemoryBudget budget) {
+        this(store, blockOpener, blockSink, directory, executor, budget, null);
+    }
 
-/** With {@code bulkConfig}, long sorts send and receive their rows on the bulk transport, until {@link #closeBulkTransport}. */
-public ChunkService(ChunkStore store, Function<BlockId, Block> blockOpener, Consumer<byte[]> blockSink, WorkerDirectory directory, FairExecutor executor, MemoryBudget budget, BulkRows.@Nullable Config bulkConfig) {
-this.budget = budget;
+    /** With {@code bulkConfig}, long sorts send and receive their rows on the bulk transport, until {@link #closeBulkTransport}. */
+    public ChunkService(
+            ChunkStore store,
+            Function<BlockId, Block> blockOpener,
+            Consumer<byte[]> blockSink,
+            WorkerDirectory directory,
+            FairExecutor executor,
+            MemoryBudget budget,
+            BulkRows.@Nullable Config bulkConfig) {
+        this.budget = budget;
         this.statistics = new BudgetedCache(budget, "the summaries of chunks", budget.getMaxShareBytes() / 2);
         this.partialSums = new PartialSums(statistics);
         this.store = store;
@@ -82,8 +89,8 @@ this.budget = budget;
         this.blockWriter = new BlockWriter(directory);
         this.sliceReader = new BlockSliceReader(blockOpener, executor);
         this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
-this.bulk = bulkConfig == null ? null : new BulkRows(bulkConfig, peers, sliceReader, buffers, budget);
-RowFetcher fetcher = new RowFetcher(peers, bulk);
+        this.bulk = bulkConfig == null ? null : new BulkRows(bulkConfig, peers, sliceReader, buffers, budget);
+        RowFetcher fetcher = new RowFetcher(peers, bulk);
         // Several responses share the buffers, so the lease is left to the garbage collector.
         this.relay = new RelayBatcher(request -> fetcher.fetchRows(
                 request.toBuilder().clearRelayedSources().build(),
@@ -96,21 +103,30 @@ RowFetcher fetcher = new RowFetcher(peers, bulk);
     }
 
     /** Starts opening the connections through which rows come from a worker. */
-public void connectToPeer(int workerId) {
- peers.directory().getChannel(workerId);
- if (bulk != null) { bulk.startConnecting(workerId); }
-}
+    public void connectToPeer(int workerId) {
+        peers.directory().getChannel(workerId);
+        if (bulk != null) {
+            bulk.startConnecting(workerId);
+        }
+    }
 
-public void closeBulkTransport() {
- if (bulk != null) { bulk.close(); }
-}
+    public void closeBulkTransport() {
+        if (bulk != null) {
+            bulk.close();
+        }
+    }
 
-@Override
-public void getBulkPort(Acknowledgement request, StreamObserver<BulkPort> observer) {
- RpcCalls.respond(observer, () -> BulkPort.newBuilder().setPort(bulk == null ? 0 : bulk.getPort()).build());
-}
+    @Override
+    public void getBulkPort(Acknowledgement request, StreamObserver<BulkPort> observer) {
+        RpcCalls.respond(
+                observer,
+                () -> BulkPort.newBuilder()
+                        .setPort(bulk == null ? 0 : bulk.getPort())
+                        .build());
+    }
 
-@Override public void sortRanges(SortRangesRequest request, StreamObserver<SortRangesResponse> observer) {
+    @Override
+    public void sortRanges(SortRangesRequest request, StreamObserver<SortRangesResponse> observer) {
         RpcCalls.respondInterruptibly(observer, () -> rangeSorter.sortRanges(request));
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
@@ -26,9 +27,9 @@ import java.util.stream.IntStream;
  */
 record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
     /** The sort of a short series uses gRPC, so that it does not queue behind a long one. */
-private static final int MIN_BULK_ROW_COUNT = 1 << 18;
+    private static final int MIN_BULK_ROW_COUNT = 1 << 18;
 
-SortRangesResponse sortRanges(SortRangesRequest request) {
+    SortRangesResponse sortRanges(SortRangesRequest request) {
         List<ColumnType> types = request.getColumnTypeCodesList().stream()
                 .map(ColumnType::fromCode)
                 .toList();
@@ -40,7 +41,12 @@ SortRangesResponse sortRanges(SortRangesRequest request) {
                         .boxed()
                         .toList())
                 .addAllRanges(Lists.transform(ranges, SortRangesRequest.Range::getKeys))
-                .setTombstones(request.getTombstones()).setIsBulk( ranges.stream().mapToLong(SortRangesRequest.Range::getRowCount).sum() >= MIN_BULK_ROW_COUNT)
+                .setTombstones(request.getTombstones())
+                .setIsBulk(request.getSourcesList().stream().noneMatch(BlockSource::hasRelayWorkerId)
+                        && ranges.stream()
+                                        .mapToLong(SortRangesRequest.Range::getRowCount)
+                                        .sum()
+                                >= MIN_BULK_ROW_COUNT)
                 .build();
         IntSummaryStatistics rowCounts =
                 ranges.stream().mapToInt(SortRangesRequest.Range::getRowCount).summaryStatistics();

@@ -1,7 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import java.util.function.IntConsumer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -34,11 +32,13 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  * Gets the code of clustering and of chunk builds compiled before a search waits for it, by counting, sorting and decoding synthetic blocks. It has its
  * own loopback server, and stores nothing.
  */
-public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget, IntConsumer peerConnector) {
+public record RedistributionWarmUp(
+        @Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget, IntConsumer peerConnector) {
     private static final int ROUND_COUNT = 24;
     private static final int BLOCK_COUNT = 64;
     private static final int BLOCKS_PER_SOURCE = 8;
@@ -56,6 +57,7 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
     private static final int RUN_ROW_COUNT = 4096;
     private static final int DELETED_ROW_COUNT = 48;
     private static final long CHUNK_MEMORY_BYTES = 8 << 20;
+    private static final Duration DIRECTORY_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CONNECTION_INTERVAL = Duration.ofMillis(50);
 
     /** In a larger cluster, a worker fetches through relays and meets few of its peers. */
@@ -68,7 +70,7 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
             .build();
 
     /** Takes about two seconds of processor time, and calls {@code idleWait} before each step. */
-    public void runRounds(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
+    public void runRounds(IdleWait idleWait) throws InterruptedException {
         Map<BlockId, Block> blocks = new ConcurrentHashMap<>();
         createShuffledBlocks().forEach(block -> blocks.put(block.getId(), block));
         SortRangesRequest request = createRequest();
@@ -104,18 +106,24 @@ public record RedistributionWarmUp(@Nullable TlsFiles tls, FairExecutor executor
                 }
             }
         }
-        connectToPeers(idleWait, peers);
     }
 
-    /** The TLS handshakes of a first exchange take seconds on one core. An idle connection sends nothing. */
-    private void connectToPeers(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
-        Set<Integer> workerIds = peers.getAddresses().keySet();
-        if (workerIds.size() <= MAX_CONNECTED_PEER_COUNT) {
+    /**
+     * Connects to each peer as it appears, until the thread is interrupted. The TLS handshakes of a first exchange take seconds on
+     * one core. An idle connection sends only keepalive probes.
+     */
+    public void connectToPeers(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
+        Set<Integer> connectedIds = new HashSet<>();
+        while (true) {
+            Set<Integer> workerIds = peers.getAddresses().keySet();
             for (int workerId : workerIds) {
-                idleWait.waitUntilIdle();
-                peerConnector.accept(workerId);
-                Thread.sleep(CONNECTION_INTERVAL);
+                if (workerIds.size() <= MAX_CONNECTED_PEER_COUNT && connectedIds.add(workerId)) {
+                    idleWait.waitUntilIdle();
+                    peerConnector.accept(workerId);
+                    Thread.sleep(CONNECTION_INTERVAL);
+                }
             }
+            Thread.sleep(DIRECTORY_POLL_INTERVAL);
         }
     }
 

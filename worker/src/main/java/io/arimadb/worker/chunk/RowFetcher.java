@@ -1,8 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -17,18 +14,20 @@ import io.arimadb.rpc.proto.FetchRowsResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches key ranges from other workers' blocks, directly or through relays, and hedges on other replicas. */
 final class RowFetcher {
     private static final int MAX_CONCURRENT_FETCHES = 8;
 
     private final ChunkClient peers;
-private final @Nullable BulkRows bulk;
+    private final @Nullable BulkRows bulk;
     private final SourceSelector selector = new SourceSelector(Ticker.systemTicker());
 
     RowFetcher(ChunkClient peers, @Nullable BulkRows bulk) {
-this.bulk = bulk;
+        this.bulk = bulk;
         this.peers = peers;
     }
 
@@ -105,8 +104,8 @@ this.bulk = bulk;
         long startNanos = System.nanoTime();
         try {
             FetchRowsResponse response = Optional.ofNullable(request.getIsBulk() ? bulk : null)
- .flatMap(transport -> transport.tryFetchRows(workerId, request, lease))
- .orElseGet(() -> peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)));
+                    .flatMap(transport -> transport.tryFetchRows(workerId, request, lease))
+                    .orElseGet(() -> peers.call(workerId, stub -> new RowsMarshaller(lease).fetchRows(stub, request)));
             selector.recordLatency(workerId, System.nanoTime() - startNanos);
             return response;
         } catch (ArimadbException e) {
