@@ -3,6 +3,7 @@ package io.arimadb.coordinator.layout;
 import com.google.common.collect.Comparators;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.Memo;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.MemoryBudget.Reservation;
@@ -71,18 +72,29 @@ final class SeriesMemory implements AutoCloseable {
     /**
      * Waits, holding nothing, until the chunks and the longest summary fit in half of the owner's share. The other half is
      * left to admitted series that turn out to need more.
+     *
+     * @param queues has one permit for each owner. It admits an owner's series in order, or short ones would starve a long one
      */
-    void waitForAdmission(long rowCount, int chunkCount, Runnable waitListener) {
+    void waitForAdmission(KeyedSemaphore<UserIdentity> queues, long rowCount, int chunkCount, Runnable waitListener) {
         long expectedBytes = chunkCount * HELD_BYTES_PER_CHUNK
                 + SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()));
         long byteCount = Math.min(expectedBytes, getMaxStepBytes());
         long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT.toNanos();
-        while (!held.tryResize(byteCount)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                held.resize(byteCount, Duration.ZERO);
-            }
+        Semaphore queue = queues.getSemaphore(owner);
+        if (queue.availablePermits() == 0) {
             waitListener.run();
-            Blocking.sleep(ADMISSION_POLL_INTERVAL);
+        }
+        Blocking.acquire(queue, 1);
+        try {
+            while (!held.tryResize(byteCount)) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    held.resize(byteCount, Duration.ZERO);
+                }
+                waitListener.run();
+                Blocking.sleep(ADMISSION_POLL_INTERVAL);
+            }
+        } finally {
+            queue.release();
         }
     }
 

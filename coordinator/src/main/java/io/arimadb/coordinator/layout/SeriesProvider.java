@@ -3,7 +3,9 @@ package io.arimadb.coordinator.layout;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
@@ -32,6 +34,7 @@ public final class SeriesProvider implements SeriesSource {
 
     private final MemoryBudget budget;
     private final BudgetedCache statistics;
+    private final KeyedSemaphore<UserIdentity> admissionQueues = new KeyedSemaphore<>(1);
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final ChunkDispatcher dispatcher;
@@ -95,7 +98,10 @@ public final class SeriesProvider implements SeriesSource {
         List<CountedInterval> intervals = planIntervals(context, request);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
         memory.waitForAdmission(
-                rowCount, intervals.size(), () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
+                admissionQueues,
+                rowCount,
+                intervals.size(),
+                () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
         memory.holdChunks(intervals.size());
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.series.StatisticKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 
 class SeriesMemoryTest {
@@ -19,22 +19,33 @@ class SeriesMemoryTest {
     private final MemoryBudget budget = new MemoryBudget(180 * MIB);
     private final BudgetedCache cache = new BudgetedCache(budget, "summaries", 10 * MIB);
 
+    private final KeyedSemaphore<UserIdentity> queues = new KeyedSemaphore<>(1);
+
     private record Key(long estimateBytes) implements StatisticKey {}
 
     @Test
-    void ownersThirdLongSeriesQueuesWhileAnotherOwnersStarts() throws InterruptedException {
+    void ownersThirdLongSeriesQueuesWhileAnotherOwnersStarts() {
         SeriesMemory first = admitSeries("ann", LONG_ROW_COUNT);
         admitSeries("ann", LONG_ROW_COUNT);
-        CountDownLatch queued = new CountDownLatch(1);
-        var third = CompletableFuture.runAsync(
-                () -> createMemory("ann").waitForAdmission(LONG_ROW_COUNT, 1, queued::countDown),
-                Thread::startVirtualThread);
-        queued.await();
+        CompletableFuture<?> third = startAdmission("ann", LONG_ROW_COUNT);
 
         admitSeries("bob", 50_000).close();
         assertThat(third).isNotDone();
         first.close();
         third.join();
+    }
+
+    @Test
+    void shortSeriesDoesNotOvertakeItsOwnersQueuedOne() {
+        SeriesMemory first = admitSeries("ann", LONG_ROW_COUNT);
+        admitSeries("ann", LONG_ROW_COUNT);
+        CompletableFuture<?> longAdmission = startAdmission("ann", LONG_ROW_COUNT);
+        CompletableFuture<?> shortAdmission = startAdmission("ann", 100);
+
+        assertThat(shortAdmission).isNotDone();
+        first.close();
+        longAdmission.join();
+        shortAdmission.join();
     }
 
     @Test
@@ -89,9 +100,19 @@ class SeriesMemoryTest {
         assertThat(later.getStatistic(1, new Key(20 * MIB), () -> 2)).isEqualTo(2);
     }
 
+    /** Returns once the series is queued or admitted. */
+    private CompletableFuture<?> startAdmission(String owner, long rowCount) {
+        CompletableFuture<Boolean> queued = new CompletableFuture<>();
+        CompletableFuture<?> admission = CompletableFuture.runAsync(
+                () -> createMemory(owner).waitForAdmission(queues, rowCount, 1, () -> queued.complete(true)),
+                Thread::startVirtualThread);
+        CompletableFuture.anyOf(queued, admission).join();
+        return admission;
+    }
+
     private SeriesMemory admitSeries(String owner, long rowCount) {
         SeriesMemory memory = createMemory(owner);
-        memory.waitForAdmission(rowCount, 1, () -> {
+        memory.waitForAdmission(queues, rowCount, 1, () -> {
             throw new AssertionError("the series of " + owner + " was queued");
         });
         return memory;
