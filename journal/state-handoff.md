@@ -1,5 +1,7 @@
 # Handing states from chunk to chunk
 
+Roots that decay within about a chunk no longer use this: see [seasonal seeding](seasonal-seeding.md).
+
 ## Problem
 
 Correction sent the state of every chunk through the coordinator: out of the first pass, into the second and out again. With
