@@ -91,3 +91,7 @@ Found by reading, and checked by counts in tests, not by timings.
 The last is safe only while the snapshot still has every tombstone that is later than the sort. That holds while the compaction is open,
 or if the snapshot has all blocks that were sorted. Filtering a scan's rows on the coordinator would also bound the work, but a query on a
 few time ranges would then fetch whole blocks.
+
+The table has 1,677 chunks instead of 954 whatever its writes. A chunk is a power-of-two interval of keys, and 2^31 seconds hold 1,193,046 half
+hours, which exceeds 2^20, so each chunk has half of them. `--chunk-rows 1200000` would give 839. Intervals of exactly 2^20 rows would move with
+every late row, and intervals in units of the time grid would need that grid before the layout.

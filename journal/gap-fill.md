@@ -77,7 +77,7 @@ One window in 32 or more loses a margin. Three processes of 300,000 rows with 1%
 Scans also skip runs of regular keys now. Processor time for one chunk with 0.5% of its days missing, best of 30 on a loaded machine,
 in ns a row: the grid scan fell from 8.2 to 1.2, the selection from 2.8 to 0.5, and the straight lines from 6.4 to 2.8.
 
-## What misses the goals
+## What missed the goals in 0.3.0
 
 - Cost. 16 million rows, 12 orders, two workers, on a machine with a load average near 50; medians of four: a cold search took
   1.68 s with 1% missing against 0.63 s, and a warm one 0.38 s against 0.23 s. The goal was a factor of 1.5. In a profile the
@@ -90,7 +90,8 @@ in ns a row: the grid scan fell from 8.2 to 1.2, the selection from 2.8 to 0.5, 
 
 ## Bias or noise
 
-The figures for feeders came from three seeds, and a few jumps decide each. With 300 seeds of 100,000 rows they are noise. A cell
+The figures for feeders came from three seeds, and a few jumps decide each. With 300 seeds of 100,000 rows I took them for
+noise, which the next section corrects. A cell
 is the largest mean coefficient error, in standard errors, and the variance ratio, each with its own standard error.
 
 | Feeders, missing | Error | Variance ratio |
@@ -105,3 +106,69 @@ The omitted seeds change to another local minimum, over 100 standard errors away
 two minima at (2,1,1). On all of vic_elec their variances are 9,065.5 and 9,076.4, and 10 of 48 patterns of runs of 900 reverse
 that order; the other 38 are off by 0.1. R's exact likelihood, with NA in a hole of 10%, also preferred the other minimum for one of
 six holes. In all 21 cases that I examined, the fit had a lower sum of squares on its rows than the complete series' coefficients.
+
+## Level shifts
+
+That conclusion was wrong. With 2 million rows, and with runs that start at midnight as the feeders do, the bias is plain. A cell is
+the largest mean coefficient error of (2,1,1), (3,1,0) and (0,1,2) over 12 seeds, in standard errors, and the largest error of the variance.
+
+| Draw | 1%, isolated | 10%, isolated | 1%, days | 10%, days |
+|---|---|---|---|---|
+| One model for each window | 1.4, +0.2% | 10.4, +1.4% | 1.1, -0.3% | 13.1, -3.4% |
+| Split at level shifts | 0.3, 0.0% | 1.8, +0.2% | 0.3, -0.1% | 5.1, -0.7% |
+| Also five lags around the gap's length | The same | The same | 0.2, 0.0% | 0.8, -0.1% |
+| Also the fit to complete equations, and its start | 0.2, 0.0% | 1.6, +0.2% | 0.1, 0.0% | 0.7, -0.1% |
+
+By the lost variance, the jumps between feeders are about a third of the sum of squares. A pooled model smooths a jump that a gap hides, and compensates by
+spreading a visible jump's energy over the window's gaps. That balances only if a jump is hidden as often as any step. But a
+midnight is hidden if either of its days is missing: 19% of the time, against 10%.
+
+| Option | Outcome |
+|---|---|
+| Split at a large residual | Not built. It finds visible jumps that it would miss inside a gap, which removes the compensation alone |
+| Split at a change of variance | Not built. A smooth series changes its steps' variance all the time, and a false split in a gap adds a huge residual |
+| Split where block means that are further apart than the longest gap differ by 4 deviations, lastingly | Chosen. A threshold of 3 changed nothing |
+| 52 or 100 consecutive lags for missing days | 0.8 and 0.5, but 52 raised isolated gaps from 1.8 to 4.7 |
+| Three lags from the gap's length instead of five around it | 3.4 |
+
+What remains: 10% in runs of 25 is off by 2.2 and +0.8%, probably because the rows do not show that a hidden
+jump was at midnight, where load is low. A window with a gap of over 320 rows is not split, and runs of 900 gave 4.3 ± 3.5.
+
+A sibling showed in white noise with one spike of 3,500 deviations in 2,000 rows. A line to a spike has a lag-one correlation, and the
+alternation keeps it: 8.1 standard errors with 10% missing. Starting from a draw under a short model of complete equations gave 0.2.
+That series' variance is still 2.8 ± 0.8% too high with 10% isolated.
+
+## Cost
+
+The goal was 1.5 times a search without gaps. I expected the draws to dominate a cold search, and more passes to slow a warm one. But the draws were
+two fifths of the extra time, and the passes were the same.
+
+| Cause | Cure |
+|---|---|
+| Each scan, key sample and view decoded all keys, and a view copied the chunk several times | A chunk stores runs of keys, and a view has one reused buffer |
+| Two threads derived one view, for its rows and for the next chunk's history | A lock for each view |
+| Each fit read up to 2^18 readings and keys for its end state | The fits of a series share a short and a long read |
+| It filtered them row by row: 45 ms with isolated gaps and 55 with days, for an MA root near 1 | One regression for each run of readings: 26 and 10 ms, with the shared read |
+
+Processor time for a chunk of feeders in ns a row, best of 30 to 150 on a loaded machine. Each row adds one change. The scan fell from 4 to 0.4 or less.
+
+| Lines and draws | 1%, isolated | 1%, days | 0.5%, days | 10%, isolated | 10%, days |
+|---|---|---|---|---|---|
+| With level shifts | 49 | 57 | 39 | 353 | 1,038 |
+| Runs of keys, reused buffers, vector products, the gradient as one symmetric filter | 10.7 | 22 | 8.9 | 136 | 556 |
+| One fit to the complete equations where they are two thirds, instead of alternating | 8.6 | 9.7 | 4.5 | 162 | 164 |
+| The Schur algorithm for a long gap | 8.4 | 6.9 | 3.6 | | 81 |
+
+A window without a gap costs nothing, and a write changes only its own window and a margin's. A cache of windows would save at most
+those 3.6 ns after a settlement, less a hash of the values, beside 2.3 for reading and writing the view. It was not built.
+
+`bench gaps --rows 1.6e7 --workers 2`, on 8 cores of a quiet machine. A cell is the ratio of medians to the complete series, in each of three runs.
+
+| Design | Cold, isolated | Cold, days | Warm, isolated | Warm, days |
+|---|---|---|---|---|
+| With level shifts | 2.3, 2.8, 2.7 | 3.8, 2.9, 2.8 | 1.7, 1.7, 1.5 | 1.7, 1.8, 1.8 |
+| All but the Schur algorithm and a warm-up of the draws | 1.9, 1.8, 1.9 | 1.9, 1.8, 1.8 | 1.2, 1.2, 1.1 | 1.1, 1.1, 1.1 |
+| All, with four timed series instead of two | 1.9, 1.7, 1.6 | 1.3, 1.6, 1.6 | 1.2, 1.1, 1.1 | 1.1, 1.1, 1.1 |
+
+So a cold search still misses the goal, by 0.2 s on 0.35. The views' processor time explains only part of that; I did not separate the first
+touch of their memory from the extra rounds of messages. Filling the gaps in the stored chunk would avoid the second copy.
