@@ -58,7 +58,7 @@ compilation. Slow machines had been seen compiling kernels 90 s after their star
   a sixth of their core to slicing, and the rest to their own batches and the compilers. `SourceSelector` moves readers to other
   replicas, and `BatchSizer` stops a slow machine from holding batches at the end. Workers now sort 8 to 59 ranges each.
 - **Start order.** Ids follow registration, and placement groups follow ids. Machines that start together register in order of speed,
-  so the slowest formed one group, whose blocks had no fast replica. This is not fixed.
+  so the slowest formed one group, whose blocks had no fast replica.
 - **Calls, not bytes.** The design assumed 33 sources. There were 74 to 94, because a load replaces a straggling replica by a spare.
   Most had under four blocks, and now join a larger source's call. With the early connections, that cut the wait for the first
   batches from 4 s to 3 s, and cut the event loop's time by about a third. The sort was no faster while the slow group paced it.
@@ -87,14 +87,14 @@ threads' scratch memory after 2 to 4 s without use. A receiver waits for memory 
 cycle of waits can form. The price: after a restart the heap grows during the exchange, and collection took 1.7 s instead of about 0.7 s.
 After a load it took under 0.1 s.
 
-## Not built
+## Not built in that round
+
+The first two were built later; see [the second round](cold-sort.md).
 
 - **A bulk path beside gRPC.** BoringSSL and the socket calls were a fifth of the event loop, and the rest was spread over hundreds of
-  methods that run for each call. A path with large frames could save about 2.5 s of 26, for a second port and protocol. Waiting and
-  compilation were larger, so they came first.
+  methods that run for each call. Waiting and compilation were larger, so they came first.
+- **Relays that fetch once for their row.**
 - **The JDK's ahead-of-time cache.** With `--add-modules=jdk.incubator.vector`, JDK 25 wrote a cache with no module graph and no linked
   classes. It holds no compiled code either, and compilation is the cost. It was not timed, and the synthetic warm-up stays, at 60 rounds
   instead of 250.
 - **Direct I/O.** A direct write of 240 MiB took 0.2 s, but the search reads the blocks at once and would touch the pages then.
-- **The key count** takes 1.3 s at first and 0.4 s once compiled. It was left alone.
-- **Relays that fetch once for their row.** Nothing was run on 1,000 workers.

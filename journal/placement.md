@@ -62,3 +62,21 @@ Each was found by reading the code, and now has a test.
 1,000 membership clients, each with its own connections, started at once against three Raft coordinators, all in one
 cold JVM on a 32-core machine with a load average near 32. In one run, all were live on every coordinator after 15.6 s,
 and all had the full directory after 15.7 s. The time was not profiled, and includes the clients' own work.
+
+## Which workers form a group
+
+Ids follow registration, and machines that start together register in order of speed. With groups of consecutive ids, the slowest
+three shared their blocks, so neither the [exchange](exchange.md) nor a pass could move work off them.
+
+| Order | Groups that one added worker changes | Outcome |
+|---|---|---|
+| By id | The last | Replaced |
+| A stride of a third of the cluster | All | Not built. Each enlargement would add 2.2e-4 to the loss probability |
+| By a hash of the id | Half, on average | Not built, for the same reason |
+| An incremental shuffle: each worker in turn swaps with a position drawn from its id | The last and one other | Chosen |
+
+The gain was not measured alone. The evidence is the earlier pair of runs in which starting the workers in random order cut the sort from 21 s
+to 15 s, and those also differed in their start. Blocks of earlier releases keep their groups, which doubles the loss probability until they are gone.
+
+The change moved the draws of `BalanceScenarioTest`, and one scenario then failed: it slowed a worker that still held half of a crashed
+neighbour's chunks. The simulated workers refused all background builds, even when empty, so the restarted one never took its share back.

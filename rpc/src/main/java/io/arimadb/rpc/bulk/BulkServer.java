@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves large responses to other workers, over mutual TLS and with far less code than a gRPC call (journal/exchange.md). A
+ * Serves large responses to other workers, over mutual TLS and with far less code than a gRPC call (journal/cold-sort.md). A
  * connection carries one call at a time. Integers are big-endian, and a field is a length and that many bytes.
  *
  * <pre>

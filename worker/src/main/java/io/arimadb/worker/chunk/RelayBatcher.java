@@ -18,7 +18,7 @@ import java.util.function.Function;
 
 /**
  * Lets a relay fetch once for several readers of its row. One fetch of the same sources runs at a time, and the requests that
- * arrive meanwhile share the next, so an idle relay adds no delay. See journal/exchange.md. Thread-safe.
+ * arrive meanwhile share the next, so an idle relay adds no delay. See journal/cold-sort.md. Thread-safe.
  */
 final class RelayBatcher {
     private final Function<FetchRowsRequest, FetchRowsResponse> fetcher;
