@@ -69,14 +69,7 @@ class DeploymentTest {
         NodeSpec coordinator = cluster.getNodes().getFirst().getSpec();
         NodeSpec worker = cluster.getNodes().getLast().getSpec();
         Path passwordFile = Files.writeString(directory.resolve("secret"), "pass word\n");
-        startNode(
-                coordinator,
-                coordinator,
-                "--index=0",
-                "--replication-factor=1",
-                "--password-file=" + passwordFile,
-                "--port=" + coordinator.sqlPort(),
-                "--raft-port=" + coordinator.raftPort());
+        startCoordinator(coordinator, passwordFile);
         startNode(worker, coordinator, "--memory-budget=256M", "--segments=1");
         for (NodeSpec node : List.of(coordinator, worker)) {
             await().atMost(Duration.ofMinutes(5))
@@ -114,14 +107,7 @@ class DeploymentTest {
                 .toList();
         NodeSpec coordinator = nodes.getFirst();
         Path passwordFile = Files.writeString(directory.resolve("secret"), "secret");
-        startNode(
-                coordinator,
-                coordinator,
-                "--index=0",
-                "--replication-factor=1",
-                "--password-file=" + passwordFile,
-                "--port=" + coordinator.sqlPort(),
-                "--raft-port=" + coordinator.raftPort());
+        startCoordinator(coordinator, passwordFile);
         for (NodeSpec worker : nodes.subList(1, 3)) {
             startNode(worker, coordinator, "--memory-budget=256M", "--segments=1");
         }
@@ -153,6 +139,17 @@ class DeploymentTest {
     /** Configures a cluster for its ports alone. */
     private LocalCluster reservePorts() throws IOException {
         return LocalCluster.configure(directory, new ClusterOptions(0, 1, 1, null, null), LaunchSettings.DEFAULT, true);
+    }
+
+    private void startCoordinator(NodeSpec node, Path passwordFile) throws IOException {
+        startNode(
+                node,
+                node,
+                "--index=0",
+                "--replication-factor=1",
+                "--password-file=" + passwordFile,
+                "--port=" + node.sqlPort(),
+                "--raft-port=" + node.raftPort());
     }
 
     private void startNode(NodeSpec node, NodeSpec coordinator, String... options) throws IOException {

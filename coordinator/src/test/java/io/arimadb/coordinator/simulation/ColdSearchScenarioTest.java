@@ -1,0 +1,66 @@
+package io.arimadb.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The first search after a load. Times are virtual. */
+class ColdSearchScenarioTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    private static final int ROW_COUNT = 300 * SimulatedCluster.CHUNK_CAPACITY;
+
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(new Random(1), 4, 600_000 / SimulatedCluster.CHUNK_CAPACITY, PlantedFault.NONE);
+    private final SimulatedTable table = new SimulatedTable(cluster);
+    private final RandomWrites writes = new RandomWrites(cluster.random, ROW_COUNT, 0);
+
+    @AfterEach
+    void endThreads() {
+        cluster.loop.close();
+    }
+
+    @Test
+    void chunksAreBuiltWhileOtherRangesAreSorted() {
+        SimulatedSearch search = startSearch(writes.drawLoad(true));
+
+        cluster.loop.runUntil(
+                () -> cluster.workers.stream().anyMatch(worker -> worker.chunks.builtChunkCount > 0), TIMEOUT);
+        int earlyBlockCount = cluster.blockContents.size();
+        waitForCompletion(search);
+
+        assertThat(earlyBlockCount).isLessThan(cluster.blockContents.size() / 2);
+    }
+
+    @Test
+    void loadInTimeOrderIsSearchedWithoutASort() {
+        List<Rows> blocks = Lists.partition(
+                        Rows.concatenate(writes.drawLoad(false).blocks()).list(), SimulatedCluster.CHUNK_CAPACITY)
+                .stream()
+                .map(Rows::new)
+                .toList();
+
+        waitForCompletion(startSearch(new SimulatedTable.Insert(blocks)));
+
+        assertThat(cluster.blockContents).hasSameSizeAs(blocks);
+    }
+
+    private SimulatedSearch startSearch(SimulatedTable.Insert load) {
+        table.runTransaction(List.of(load));
+        SimulatedLeader leader = new SimulatedLeader(cluster, Integer.MAX_VALUE);
+        leader.startBlockMaintenance();
+        SimulatedSearch search = new SimulatedSearch(cluster, table, TIMEOUT, 0);
+        search.startOn(leader);
+        return search;
+    }
+
+    private void waitForCompletion(SimulatedSearch search) {
+        cluster.loop.runUntil(search::isFinished, TIMEOUT);
+        assertThat(search.getStatus()).isEqualTo(Status.COMPLETE);
+    }
+}
