@@ -58,3 +58,5 @@ With that too, every order with MA terms took one pass on four feeder series of 
 
 **Still two passes:** a slow root at 1 together with an oscillating one that outlasts 128 rows; a root slower than a lane with a mean; and
 (p,2,1) on white noise, whose predicted derivative state is off by 3e-10 from rounding, so its sums run twice.
+
+Afterwards `bench survey` had no finding in 6,360 pairs on new seeds, 2,760 of them with chunks long enough for predictions.

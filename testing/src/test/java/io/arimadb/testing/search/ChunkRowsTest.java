@@ -54,6 +54,32 @@ class ChunkRowsTest {
         }
     }
 
+    /** The second difference puts an MA root next to 1. The second search reuses the moments of the unchanged chunks. */
+    @Test
+    void longChunksStartFromPredictedStatesBeforeAndAfterACorrection() throws SQLException, IOException {
+        int chunkRows = 1 << 16;
+        Readings readings = SearchSession.generateReadings(5 * chunkRows);
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 2, 1, null, chunkRows), settings)) {
+            try (var session = new SearchSession(cluster.connect(), "readings")) {
+                session.loadShuffled(readings, 1);
+                session.runSearch("(2,2,3)")
+                        .getFirst()
+                        .assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
+
+                // The row is in the history of the last chunk.
+                int row = 4 * chunkRows - 2;
+                readings.values()[row] += 3;
+                session.execute("DELETE FROM %s WHERE ts = " + row);
+                session.execute("INSERT INTO %s VALUES (" + row + ", " + readings.values()[row] + ")");
+                session.runSearch("(2,2,3)")
+                        .getFirst()
+                        .assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
+            }
+
+            assertThat(runSql(cluster, 0, "SELECT pass_count FROM arima_fits")).containsExactly("1", "1");
+        }
+    }
+
     @Test
     void plainLaggingTakesMorePassesToTheSameModel() throws SQLException, IOException {
         Readings readings = SearchSession.generateReadings(2000);
