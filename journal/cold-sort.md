@@ -111,6 +111,23 @@ It took 0.55 s before the first sort and 0.15 s later. A block now skips the int
 interval is counted from the manifest, so a clustered table needs no call. Histograms made at load were not built: a block that is shuffled by row needs a count
 for each of thousands of ranges, whose bounds are not known until the load ends.
 
+## Result
+
+The last column also has the changes to compilation, summaries and passes that were made meanwhile, and its sorts include the chunk builds.
+
+| Seconds | 3be8394 | At the end |
+|---|---|---|
+| First table: sort / search | 5.3 / 19.4 | 3.8 to 4.1 / 8.7 to 9.3, three runs |
+| Second table | 4.6 / 13.3 | 3.0 / 5.9 |
+| In time order: search | 8.2 | 5.3 |
+| Full precision: sort | 8.6, without the builds | 9.9, 9.9 |
+
+The goals of 6 s, 3 s and 7 s are missed. Full precision was not profiled again; in the first round the tunnel and the writes were its floor.
+1e9 rows on 10 workers were not run again.
+
+Four more tables were searched while, for about the first two, one worker was paused for 2.5 s in every 5.5 and another was killed every 11 s. They took
+15.6, 10.5, 7.5 and 5.9 s, and gave the models of the runs without faults.
+
 ## Not built
 
 - **Not waiting for `fsync`.** It took 0.04 s of a worker's sort.
