@@ -1,5 +1,11 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.summary.SeriesSummary;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.summary.FirstLevelSums;
+import io.arimadb.model.summary.Differencing;
+import java.util.Objects;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -111,7 +117,18 @@ class KernelTest {
             inputs.add(new TaskInput(task, 0, new double[0], new double[0]));
             inputs.add(new TaskInput(task, 1L << 33, new double[task.historyLength()], new double[0]));
         }
-        return Arrays.hashCode(evaluateTasks(chunk, inputs, kind));
+        return Objects.hash(Arrays.hashCode(evaluateTasks(chunk, inputs, kind)), hashSummaries(random));
+    }
+
+    /** A chunk's lanes have three blocks of the first level, and its rows two of the second. */
+    private static int hashSummaries(Random random) {
+        LocalSeries series = LocalSeries.of(random.doubles(70_001).toArray(), 4);
+        Differencing differencing = new Differencing(List.of(1));
+        return Arrays.deepHashCode(new double[][] {
+            SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.get(0)).getProducts(),
+            SeriesSummary.of(series, differencing, SeriesSummary.LEVELS.get(1)).getProducts(),
+            FirstLevelSums.getEnergies(series, differencing).encodeRange(new double[0])
+        });
     }
 
     private static ChunkValues createChunk(Random random, int rowCount) {
