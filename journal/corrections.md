@@ -53,12 +53,24 @@ loaded machine:
 | 5e7, 2,000 | 22 / 43 / 51 | 73 / 146 / 134 | 1 / 5 / 9 | 62 |
 | 2e7, 8,000 | 22 / 37 / 46 | 73 / 203 / 195 | 1 / 17 / 34 | 51 |
 
-The write amplification is below the computed 85, because a compaction also folds in the transactions that commit
-before it starts (from reading, not measured). A class histogram showed that the coordinator's growth is cached summaries of older versions and Raft's
+A class histogram showed that the coordinator's growth is cached summaries of older versions and Raft's
 cache of log segments, which both have limits. The workers' heaps stop at the limit of their summary cache.
 
 The catalog's files did not level off. A snapshot was due every 10,000 records, and a transaction logs six records and 330 KB, so the log would have
-reached 550 MB, all of which a restart replays. A snapshot is now also due after 16 MiB.
+reached 550 MB, all of which a restart replays. A snapshot is now also due after 16 MiB, and a worker releases a chunk's
+summaries with the chunk. With both, `bench corrections --rows 2e8 --transactions 100` on a machine with eight cores gave:
+
+| After transaction | 0 | 10 | 30 | 50 | 70 | 90 | 100 |
+|---|---|---|---|---|---|---|---|
+| Coordinator heap, MB | 29 | 48 | 59 | 60 | 62 | 61 | 70 |
+| Largest worker heap, MB | 56 | 160 | 196 | 202 | 208 | 214 | 215 |
+| Catalog files, MB | 1 | 4 | 11 | 4 | 11 | 18 | 8 |
+
+The disks held 2.2 to 3.2 GB from the eleventh transaction on. For each corrected row, 80 rows were rewritten and 544 bytes written to all
+replicas. A search after a transaction took 1.18 s at the median, against 0.55 s warm.
+
+The workers' heaps still rise by 0.3 MB a transaction. The likely cause, from reading, is the cache of fetched corrections, which keeps those of
+retired blocks until it holds a twelfth of the budget. The runs with small heaps reached their limits; this one did not.
 
 ## On the reference cluster
 
@@ -75,7 +87,7 @@ With both cures, one run had no election, a longest collection of 66 ms, and tab
 A search after a transaction spends its time on the workers, in this order: short and long summaries, the passes, energies, and
 building the chunks. 8,000 random days touch nearly all of a table's 1,677 chunks, and a changed chunk computes its draws and all
 of its summaries again. Updating a summary by the difference of the changed rows would cost what the corrections cost, but its bits would depend on the
-history of writes. Summaries of smaller pieces of a chunk would keep the bits. Neither was built.
+history of writes. Summaries of smaller pieces of a chunk would keep the bits, but [were slower](chunk-rebuild.md#summaries-of-pieces) than a cheaper scan.
 
 ## Scans and uncommitted sorts
 

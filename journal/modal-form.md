@@ -42,7 +42,7 @@ curvature, and the times are from a loaded machine.
 On 1e7 rows spliced from vic_elec, 53 of the 54 orders `(0..5,0..2,1..3)` then needed no step on the rows, and one needed one.
 
 **Cost.** Running all 216 filters would take 650 multiply-adds a row. Within 2,048 rows the 164 slowest are polynomials in
-`r`, so 14 Chebyshev filters stand for them, which leaves 198.
+`r`, so 14 Chebyshev filters stand for them, which leaves 198. [Moments](chunk-rebuild.md#energies-without-filters) later replaced all filters.
 
 **Limits.** Partial fractions fail at repeated roots, the zero start among them; the Toeplitz form serves there, and for
 seasonal orders. Roots near -1 or at other frequencies still need lags. On white noise, orders with q of 3 or more chase such

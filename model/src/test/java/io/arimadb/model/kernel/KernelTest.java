@@ -1,11 +1,5 @@
 package io.arimadb.model.kernel;
 
-import io.arimadb.model.summary.SeriesSummary;
-import io.arimadb.model.series.LocalSeries;
-import io.arimadb.model.summary.FirstLevelSums;
-import io.arimadb.model.summary.Differencing;
-import java.util.Objects;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,13 +10,18 @@ import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.FirstLevelSums;
+import io.arimadb.model.summary.SeriesSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
