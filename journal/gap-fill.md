@@ -170,5 +170,8 @@ those 3.6 ns after a settlement, less a hash of the values, beside 2.3 for readi
 | All but the Schur algorithm and a warm-up of the draws | 1.9, 1.8, 1.9 | 1.9, 1.8, 1.8 | 1.2, 1.2, 1.1 | 1.1, 1.1, 1.1 |
 | All, with four timed series instead of two | 1.9, 1.7, 1.6 | 1.3, 1.6, 1.6 | 1.2, 1.1, 1.1 | 1.1, 1.1, 1.1 |
 
-So a cold search still misses the goal, by 0.2 s on 0.35. The views' processor time explains only part of that; I did not separate the first
+On four one-core workers with 3e7 rows, the medians of five or six series were 1.06 s cold without gaps, 1.91 with isolated ones and
+1.79 with days; warm, 0.31, 0.31 and 0.34.
+
+So a cold search still misses the goal; on one machine, gaps add 0.2 s to 0.35. The views' processor time explains only part of that; I did not separate the first
 touch of their memory from the extra rounds of messages. Filling the gaps in the stored chunk would avoid the second copy.
