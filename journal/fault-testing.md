@@ -213,3 +213,58 @@ abandoned without a verdict.
 |---|---|
 | `--faults clustering,crash --rows 400000 --seed 9104 --duration 150` | No violation in 512 models and 192 scans |
 | `--faults reduction --clients 1 --duration 1`, seeds 9108 and 9109 | No violation in 39 and 56 models |
+
+## Long chunks, rebalancing and load orders
+
+The checker's chunks had 64 rows, and every table was loaded in random order. So no run could reach predicted states (a mean chunk of
+32,768 rows), folded seasonal states, concatenated pages or the search of a load in time order. Its only seasonal MA root was on the
+bound, and such a root is not folded. Hence `--chunk-rows`, three load orders and a list of orders with decaying seasonal roots.
+JFR's method timing then counted these calls in 40 s of `--rows 1200000 --chunk-rows 65536`:
+
+| Mechanism | Calls |
+|---|---|
+| `FoldedEvaluation.foldHistory` | 807 |
+| `PeerHistories.readValues` | 164 |
+| `ChunkViews.fillGaps` | 30 |
+| `StatePrediction.computeStates` | 12 |
+| `SliceConcatenator.encodeBlock` | 5 |
+| `SeriesPreloader.preloadSeries` | 2 |
+
+The kind `rebalancing` replaces a worker, and holds the calls that move ranges to it. The balance of an unchanged table is checked only
+every 30 s, so a write starts the check. The first version used an ordinary write. The coordinator's log showed that this made two
+ranges due, whose clustering was held, while the 60 ranges moved only after the fault. The write is now a marker row alone.
+
+**A starved search.** `--seed 12001 --clients 3` with all kinds failed: the search of `reduction` was `waiting for memory` for over 4 minutes,
+while more than 100 later fits of the same user finished. Each waiting series polled the budget, so a short one took the memory
+before enough was free for a longer one. An owner's series are now admitted in order. The cost: a short search waits behind its user's long one.
+
+The memory was full because about ten searches on different snapshots evicted each other's chunks from workers with 80 KB each: a pass over
+550 chunks took 7 s, with 400 retries, and fits took up to 10 minutes. Nothing limits the searches by the workers' memory; that is unchanged.
+Without faults no such backlog formed: passes averaged 115 ms and 1 retry, against 142 ms and 43 in release 0.3.0, side by side on an overloaded machine.
+
+**At the default chunk size,** 3e7 feeder rows were fitted in 16 plain and three seasonal or double-seasonal orders: complete, with 1% of the rows missing,
+and after each of six corrections next to chunk boundaries (in the first build, after deletions).
+
+| Comparison | Result |
+|---|---|
+| Two or three workers, a load in time order and a new table for each correction, against five workers that were killed and paused, a shuffled load, warm caches, concurrent searches and AVX2 | 563 fits on four builds, all bit-identical, with equal pass counts |
+| `Oracle`, with one Newton step from the estimate | 13 fits: coefficients within 5e-11, log-likelihoods within 7e-16. One was on the boundary |
+| `fit --sequential`, with drawn values | 9 fits, all equal |
+
+Bulk connections need TLS, which the local cluster lacks. Four workers with TLS sorted a shuffled copy of that series 30 times, and one was
+paused or killed each time, nearly always once the bulk ports had sent 5 MB. All fits had the bits of the load in time order, and all checksums matched.
+
+**Runs,** on an overloaded machine, with two or three clients. The last four follow the fix of the admission. The failed run was not repeated
+whole, so no run shows that fix under the same backlog; `SeriesMemoryTest` shows the order.
+
+| Seed | Faults and options | Result |
+|---|---|---|
+| 12001 | All, with a private `java.io.tmpdir` | Abandoned: that directory holds the port reservations, and a node could not restart because its port was in use |
+| 12001 | All | The starved search, in the tenth kind. No wrong result in 1,324 models |
+| 12002 | `rebalancing` | No violation in 173 models |
+| 12004, 12006 | `crash`, the first also with `clustering`, `reduction` and `rebalancing`; chunks of 65,536 | No violation in 258 models |
+| 12005 | `crash,clustering,rebalancing`; chunks of 16,384, relays on | No violation in 177 models |
+| 12001 | `crash,reduction,rebalancing` | No violation in 498 models |
+| 12008 | `full-disk,foreign-worker,clustering,delete` | No violation in 353 models |
+| 12010 | `crash,clustering`; chunks of 65,536 | No violation in 136 models |
+| 12011 | `log-damage,old-catalog,snapshot,stalled-disk,decommission` | No violation in 178 models |
