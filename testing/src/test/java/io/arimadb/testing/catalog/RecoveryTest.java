@@ -41,6 +41,9 @@ class RecoveryTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final String FIT_QUERY = "SELECT mean, log_likelihood FROM arima_fit('%s', 'value', '(1,0,0)')";
 
+    /** Whole ranges. One that is partly written or deleted is rewritten once or twice, depending on the timing. */
+    private static final int BLOCK_ROW_COUNT = 2 * ProcessCluster.CHUNK_ROWS;
+
     private ProcessCluster cluster;
 
     @AfterEach
@@ -56,10 +59,10 @@ class RecoveryTest {
         cluster = ProcessCluster.start(3, 1, chunkRows);
         createTable();
         for (int block = 0; block < 6; block++) {
-            insertRows(0, block * 500, block * 500 + 499, 0);
+            insertBlock(block);
         }
         ProcessNode survivor = cluster.getCoordinators().get(2);
-        assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly("3000");
+        assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly(String.valueOf(6 * BLOCK_ROW_COUNT));
         waitForBlocks(2, keptBlockCount);
         List<Path> keptFiles = listBlockFiles();
         survivor.kill();
@@ -67,9 +70,9 @@ class RecoveryTest {
         // Its chunks have the table version that the other correction will produce.
         List<String> lostModel = runSql(0, FIT_QUERY.formatted("load"));
         // The eighth small block starts a merge.
-        insertRows(0, 3000, 3499, 0);
-        insertRows(0, 3500, 3999, 0);
-        waitForBlocks(0, Math.ceilDiv(4000, chunkRows));
+        insertBlock(6);
+        insertBlock(7);
+        waitForBlocks(0, Math.ceilDiv(8 * BLOCK_ROW_COUNT, chunkRows));
         assertThat(runRecover(cluster.getCoordinators().getFirst()).stderr()).contains("is running");
         cluster.getCoordinators().forEach(ProcessNode::kill);
         eraseDisk(cluster.getCoordinators().get(1));
@@ -77,9 +80,8 @@ class RecoveryTest {
         long lostBlockCount = listBlockFiles().stream()
                 .filter(file -> !keptFiles.contains(file))
                 .count();
-        // Three written blocks, and one for each rewritten range. The range that both inserts share may have been
-        // rewritten twice.
-        assertThat(lostBlockCount).isIn(chunkCount == 1 ? List.of(4L) : List.of(10L, 11L));
+        // Three written blocks, and the merged block or two ranges for each.
+        assertThat(lostBlockCount).isEqualTo(chunkCount == 1 ? 4 : 9);
 
         String report = runRecover(survivor, "--accept-loss").checkSuccess();
         cluster.startStoppedNodes();
@@ -94,7 +96,8 @@ class RecoveryTest {
         correctRows(1, -10);
         runSql(1, "CREATE TABLE expected (ts bigint, value double precision)");
         runSql(1, "INSERT INTO expected SELECT ts, value FROM load");
-        assertThat(runSql(0, "SELECT count(value), max(value) < 100 FROM load")).containsExactly("3000", "t");
+        assertThat(runSql(0, "SELECT count(value), max(value) < 100 FROM load"))
+                .containsExactly(String.valueOf(6 * BLOCK_ROW_COUNT), "t");
         assertThat(runSql(2, FIT_QUERY.formatted("load")))
                 .isEqualTo(runSql(2, FIT_QUERY.formatted("expected")))
                 .isNotEqualTo(lostModel);
@@ -175,7 +178,12 @@ class RecoveryTest {
     private void correctRows(int coordinatorId, int level) throws SQLException {
         runSql(
                 coordinatorId,
-                "BEGIN; DELETE FROM load WHERE ts < 500; %s; COMMIT".formatted(createInsert(0, 499, level)));
+                "BEGIN; DELETE FROM load WHERE ts < %d; %s; COMMIT"
+                        .formatted(BLOCK_ROW_COUNT, createInsert(0, BLOCK_ROW_COUNT - 1, level)));
+    }
+
+    private void insertBlock(int blockIndex) throws SQLException {
+        insertRows(0, blockIndex * BLOCK_ROW_COUNT, (blockIndex + 1) * BLOCK_ROW_COUNT - 1, 0);
     }
 
     private void insertRows(int coordinatorId, int firstKey, int lastKey, int level) throws SQLException {
