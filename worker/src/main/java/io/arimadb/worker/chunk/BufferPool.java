@@ -10,10 +10,14 @@ import java.util.List;
 /**
  * Reuses the buffers of rows in transit. Newly allocated ones would live long enough for the garbage collector to copy
  * and promote them. Free buffers count as a cache in the memory budget, and are dropped with the threads' {@link Scratch}
- * once no redistribution runs. A leased buffer belongs to the reservation of its user. Thread-safe.
+ * once no redistribution runs. While some do, both are trimmed periodically, so that they do not stay at their all-time
+ * peak. A leased buffer belongs to the reservation of its user. Thread-safe.
  */
 final class BufferPool {
     static final int BUFFER_BYTES = 16 << 10;
+
+    /** Far longer than a batch of a sort, which then allocates almost nothing again. */
+    private static final int IDLE_TIMEOUTS_PER_TRIM = 5;
 
     private final MemoryBudget.Reservation reservation;
     private final long maxBytes;
@@ -21,6 +25,9 @@ final class BufferPool {
     private final Deque<byte[]> buffers = new ArrayDeque<>();
     private boolean isExpiring;
     private boolean wasUsed;
+
+    /** The minimum size of {@code buffers} since the last trim. */
+    private int unusedCount;
 
     BufferPool(MemoryBudget budget, Duration idleTimeout) {
         this.reservation = budget.openReservation("(caches)", "the buffers of a redistribution");
@@ -34,7 +41,9 @@ final class BufferPool {
 
     synchronized byte[] takeBuffer() {
         wasUsed = true;
-        return buffers.isEmpty() ? new byte[BUFFER_BYTES] : buffers.pop();
+        byte[] buffer = buffers.isEmpty() ? new byte[BUFFER_BYTES] : buffers.pop();
+        unusedCount = Math.min(unusedCount, buffers.size());
+        return buffer;
     }
 
     /** Keeps those of {@code returned} that the budget has room for. */
@@ -48,11 +57,24 @@ final class BufferPool {
         if (!isExpiring) {
             isExpiring = true;
             Thread.startVirtualThread(() -> {
-                while (!clearIfUnused()) {
+                for (long timeoutCount = 1; !clearIfUnused(); timeoutCount++) {
+                    if (timeoutCount % IDLE_TIMEOUTS_PER_TRIM == 0) {
+                        trimBuffers();
+                    }
                     Blocking.sleep(idleTimeout);
                 }
             });
         }
+    }
+
+    /** Drops the buffers that were free ever since the last trim, and the threads' {@link Scratch}. */
+    synchronized void trimBuffers() {
+        for (int index = 0; index < unusedCount; index++) {
+            buffers.removeLast();
+        }
+        unusedCount = buffers.size();
+        reservation.shrinkTo((long) buffers.size() * BUFFER_BYTES);
+        Scratch.discardAll();
     }
 
     private synchronized boolean clearIfUnused() {
@@ -61,6 +83,7 @@ final class BufferPool {
             return false;
         }
         buffers.clear();
+        unusedCount = 0;
         reservation.close();
         Scratch.discardAll();
         isExpiring = false;

@@ -13,9 +13,9 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
-import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,7 +39,7 @@ import java.util.stream.IntStream;
 /**
  * Keeps the slices that clustered chunks need from other workers' blocks: corrections, late rows and appends. So each
  * crosses the network once, however often its chunk is rebuilt. Slices are kept with their deleted rows, which makes them
- * valid in every snapshot. Thread-safe.
+ * valid in every snapshot, until a build of a later version no longer needs them. Thread-safe.
  */
 final class OverlayCache {
     /** Each block takes a request of its own. */
@@ -74,7 +75,7 @@ final class OverlayCache {
     /** The sources that remain to be read, and the overlays that stand for the others. */
     record Inputs(List<BlockSource> sources, ListMultimap<PlannedChunk, Overlay> overlays) {}
 
-    private record Key(BlockId blockId, int columnIndex, KeyRangeMessage interval) {}
+    private record Key(long tableId, int columnIndex, KeyRange interval, BlockId blockId, CommitOrder order) {}
 
     OverlayCache(Function<BlockId, Block> blockOpener, RangeExchange exchange) {
         this.blockOpener = blockOpener;
@@ -92,8 +93,11 @@ final class OverlayCache {
         List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
         List<BlockSource> remoteBlocks = splitByBlock(sourcesByLocality.getOrDefault(false, List.of()));
         ListMultimap<PlannedChunk, Overlay> overlays = ArrayListMultimap.create();
-        if (chunks.isEmpty()
-                || remoteBlocks.isEmpty()
+        if (chunks.isEmpty()) {
+            return new Inputs(request.getSourcesList(), overlays);
+        }
+        removeObsoleteOverlays(chunks, remoteBlocks, tombstones);
+        if (remoteBlocks.isEmpty()
                 || remoteBlocks.size() > MAX_BLOCK_COUNT
                 || !hasBaseBlocks(chunks, splitByBlock(localSources))) {
             return new Inputs(request.getSourcesList(), overlays);
@@ -114,11 +118,37 @@ final class OverlayCache {
         return new Inputs(localSources, overlays);
     }
 
+    /**
+     * Evicts the overlays in the intervals of {@code chunks} that their build does not use. Those of later versions stay,
+     * since the build may be for an old snapshot.
+     */
+    private void removeObsoleteOverlays(
+            List<PlannedChunk> chunks, List<BlockSource> remoteBlocks, Tombstones tombstones) {
+        ChunkId firstId = chunks.getFirst().getId();
+        List<KeyRange> intervals =
+                chunks.stream().map(OverlayCache::getInterval).toList();
+        Set<BlockId> blockIds =
+                remoteBlocks.stream().map(OverlayCache::getBlockId).collect(Collectors.toSet());
+        cache.removeValues(cacheKey -> {
+            Key key = (Key) cacheKey;
+            if (key.tableId != firstId.getTableId() || key.columnIndex != firstId.getColumnIndex()) {
+                return false;
+            }
+            int index = KeyRange.findStartIndex(intervals, key.interval);
+            return index < intervals.size()
+                    && intervals.get(index).overlaps(key.interval)
+                    && key.order.version() <= chunks.get(index).getId().getVersion()
+                    && (!intervals.get(index).equals(key.interval)
+                            || !blockIds.contains(key.blockId)
+                            || tombstones.deletesAll(key.interval, key.order));
+        });
+    }
+
     private Map<PlannedChunk, Overlay> fetchOverlays(
             FetchRowsRequest template, BlockSource block, List<PlannedChunk> chunks, Tombstones tombstones) {
         CommitOrder order = BlockMessages.fromMessage(block.getBlocks(0).getCommitOrder());
         Function<PlannedChunk, Key> toKey = chunk -> new Key(
-                getBlockId(block), chunk.getId().getColumnIndex(), chunk.getId().getInterval());
+                chunk.getId().getTableId(), chunk.getId().getColumnIndex(), getInterval(chunk), getBlockId(block), order);
         Map<PlannedChunk, Overlay> overlays = new HashMap<>();
         List<PlannedChunk> uncached = new ArrayList<>();
         for (PlannedChunk chunk : chunks) {

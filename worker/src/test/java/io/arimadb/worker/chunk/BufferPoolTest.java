@@ -2,11 +2,13 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.Blocking;
 import io.arimadb.common.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class BufferPoolTest {
     private static final int CAPACITY_BYTES = 90 * BufferPool.BUFFER_BYTES;
@@ -31,6 +33,36 @@ class BufferPoolTest {
             pool.returnBuffers(List.of(buffer));
             assertThat(pool.takeBuffer()).isNotSameAs(buffer);
         }
+    }
+
+    @Test
+    void trimKeepsOnlyTheBuffersThatWereUsedSinceTheLastTrim() {
+        BufferPool pool = new BufferPool(budget, Duration.ofHours(1));
+        pool.returnBuffers(Stream.generate(pool::takeBuffer).limit(10).toList());
+        pool.trimBuffers();
+        assertThat(budget.getReservedBytes()).isEqualTo(10 * BufferPool.BUFFER_BYTES);
+        List<byte[]> used = Stream.generate(pool::takeBuffer).limit(3).toList();
+        pool.returnBuffers(used);
+        Scratch scratch = Scratch.acquire();
+
+        pool.trimBuffers();
+
+        assertThat(budget.getReservedBytes()).isEqualTo(3 * BufferPool.BUFFER_BYTES);
+        assertThat(Stream.generate(pool::takeBuffer).limit(10).filter(used::contains))
+                .hasSize(3);
+        assertThat(Scratch.acquire()).isNotSameAs(scratch);
+    }
+
+    @Test
+    @Timeout(60)
+    void releasesItsPeakWhileInUse() {
+        BufferPool pool = new BufferPool(budget, Duration.ofMillis(20));
+        pool.returnBuffers(Stream.generate(pool::takeBuffer).limit(10).toList());
+        while (budget.getReservedBytes() > BufferPool.BUFFER_BYTES) {
+            pool.returnBuffers(List.of(pool.takeBuffer()));
+            Blocking.sleep(Duration.ofMillis(1));
+        }
+        assertThat(budget.getReservedBytes()).isLessThanOrEqualTo(BufferPool.BUFFER_BYTES);
     }
 
     @Test

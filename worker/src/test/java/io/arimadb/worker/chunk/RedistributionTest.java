@@ -1,5 +1,9 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -51,6 +55,7 @@ class RedistributionTest {
     private static final int CHUNK_ROW_COUNT = 40_001;
     private static final int KEY_STEP = 60;
     private static final BlockId BLOCK_ID = new BlockId(1, 0);
+    private static final KeyRange ALL_KEYS = new KeyRange(-KEY_STEP, 3L * CHUNK_ROW_COUNT * KEY_STEP);
 
     private final double[] values =
             new SplittableRandom(1).doubles(3L * CHUNK_ROW_COUNT).toArray();
@@ -147,6 +152,72 @@ class RedistributionTest {
         assertThat(response.getSerializedSize())
                 .isBetween(ChunkLimits.TARGET_MESSAGE_BYTES, 2 * ChunkLimits.TARGET_MESSAGE_BYTES);
         assertThat(response.getMissingIndexesList()).isEmpty();
+    }
+
+    @Test
+    void keepsAnOverlayUntilALaterVersionOfItsChunkHasNoUseForIt() {
+        BlockSource lateBlock = writeLateBlock(5);
+        assertThat(buildChunk(1, 5, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+
+        // Neither an older snapshot nor another table evicts it.
+        buildChunk(1, 4, Tombstones.EMPTY, 0);
+        buildChunk(2, 9, Tombstones.EMPTY, 0);
+        assertThat(buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock)).isZero();
+
+        buildChunk(1, 7, Tombstones.EMPTY, 0);
+        assertThat(buildChunk(1, 8, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+    }
+
+    /** The block remains a source while it has rows of other chunks. */
+    @Test
+    void releasesAnOverlayWhoseIntervalWasRewritten() {
+        BlockSource lateBlock = writeLateBlock(2);
+        assertThat(buildChunk(1, 5, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+
+        buildChunk(1, 7, Tombstones.of(List.of(new Tombstone(ALL_KEYS, new CommitOrder(3, 0)))), 0, lateBlock);
+
+        assertThat(buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+    }
+
+    /** Stores a block of one row on worker 1 only. */
+    private BlockSource writeLateBlock(long version) {
+        RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION));
+        rows.appendLong(0, -KEY_STEP);
+        rows.appendDouble(1, 0);
+        rows.endRow();
+        BlockId id = new BlockId(2, 0);
+        blockStores.get(1).write(BlockEncoder.encode(id, rows.build(), 0).bytes());
+        return createSource(1, id, version);
+    }
+
+    private static BlockSource createSource(int workerId, BlockId id, long version) {
+        return BlockSource.newBuilder()
+                .addWorkerIds(workerId)
+                .addBlocks(BlockRun.newBuilder()
+                        .setTransactionId(id.transactionId())
+                        .addSequences(id.sequence())
+                        .setCommitOrder(BlockMessages.toMessage(new CommitOrder(version, 0))))
+                .build();
+    }
+
+    /** Builds one chunk from the local block, which has version 4, and {@code lateBlocks}. Returns the fetched bytes. */
+    private long buildChunk(
+            long tableId, long version, Tombstones tombstones, int lateRowCount, BlockSource... lateBlocks) {
+        ChunkId id = ChunkId.newBuilder()
+                .setTableId(tableId)
+                .setColumnIndex(1)
+                .setInterval(BlockMessages.toMessage(ALL_KEYS))
+                .setVersion(version)
+                .build();
+        BuildChunksRequest request = BuildChunksRequest.newBuilder()
+                .addSources(createSource(0, BLOCK_ID, 4))
+                .addAllSources(List.of(lateBlocks))
+                .setTombstones(BlockMessages.toMessage(tombstones))
+                .addChunks(PlannedChunk.newBuilder().setId(id).setStoredRowCount(values.length + lateRowCount))
+                .build();
+        return new ChunkClient(workers)
+                .call(0, stub -> stub.buildChunks(request))
+                .getFetchedByteCounts(0);
     }
 
     private void assertChunksAreExact(BlockSource.Builder source, BlockSource... otherSources) {
