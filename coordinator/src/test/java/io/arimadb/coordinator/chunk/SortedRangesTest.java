@@ -27,7 +27,7 @@ import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
 
 class SortedRangesTest {
-    private static final Duration TIMEOUT = Duration.ofMillis(2);
+    private static final Duration TIMEOUT = Duration.ofMillis(1);
     private static final ArimadbException FAILURE =
             new ArimadbException(ErrorCode.UNAVAILABLE, "a block is unreachable");
 

@@ -154,11 +154,12 @@ class SummaryTest {
                 maxHalfEnergy = Math.max(maxHalfEnergy, halfEnergy.doubleValue());
             }
             // The half energies of two chunks can almost cancel, and each has its own rounding error.
+            double mergeError = chunkCount > 1 ? Math.ulp(maxHalfEnergy) : 0;
             assertThat(energies.halfEnergies()[node])
                     .as("node %s", node)
                     .isCloseTo(
                             halfEnergy.doubleValue(),
-                            within(1e-12 * halfEnergy.doubleValue() + Math.ulp(maxHalfEnergy)));
+                            within(1e-12 * halfEnergy.doubleValue() + mergeError));
             assertThat(energies.heads()[node]).isCloseTo(head.doubleValue(), within(1e-13 * values.length));
             assertThat(energies.tails()[node]).isCloseTo(tail.doubleValue(), within(1e-13 * values.length));
         }

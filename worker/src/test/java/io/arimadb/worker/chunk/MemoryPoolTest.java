@@ -1,15 +1,20 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.OnDuplicate;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 
 class MemoryPoolTest {
     @Example
@@ -17,6 +22,30 @@ class MemoryPoolTest {
         try (var pool = new MemoryPool(100L << 30)) {
             assertThat(Stream.generate(pool::growReserve).limit(9))
                     .containsExactly(true, true, true, true, true, true, true, true, false);
+        }
+    }
+
+    /** The pool does not clear released memory, so a chunk must overwrite every byte that its readers can reach. */
+    @Property(seed = "1", tries = 100)
+    void chunkHasNoByteOfAnEarlierAllocation(@ForAll @IntRange(min = 1, max = 600) int rowCount) {
+        long[] keys = LongStream.range(0, rowCount).map(row -> row + row / 7).toArray();
+        var readings = new Readings(keys, new Random(1).doubles(rowCount).toArray(), rowCount);
+
+        assertThat(writeChunkOver((byte) -1, readings)).isEqualTo(writeChunkOver((byte) 0, readings));
+    }
+
+    /** Returns all bytes of a chunk whose memory was filled with {@code staleByte}. */
+    private static byte[] writeChunkOver(byte staleByte, Readings readings) {
+        int slabBytes = 1 << 14;
+        try (var pool = new MemoryPool(slabBytes)) {
+            var slab = pool.allocate(slabBytes);
+            slab.memory().fill(staleByte);
+            slab.release().run();
+            try (var chunk = ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR))) {
+                assertThat(chunk.getValues().getSegment().address()).isEqualTo(slab.memory().address());
+                assertThat(chunk.getValues().getSegment().byteSize()).isEqualTo((long) Double.BYTES * readings.count());
+                return slab.memory().asSlice(0, chunk.getByteSize()).toArray(ValueLayout.JAVA_BYTE);
+            }
         }
     }
 
