@@ -69,8 +69,27 @@ summaries with the chunk. With both, `bench corrections --rows 2e8 --transaction
 The disks held 2.2 to 3.2 GB from the eleventh transaction on. For each corrected row, 80 rows were rewritten and 544 bytes written to all
 replicas. A search after a transaction took 1.18 s at the median, against 0.55 s warm.
 
-The workers' heaps still rise by 0.3 MB a transaction. The likely cause, from reading, is the cache of fetched corrections, which keeps those of
-retired blocks until it holds a twelfth of the budget. The runs with small heaps reached their limits; this one did not.
+### The workers' heaps
+
+They still rose by 0.3 MB a transaction. The guess was the cache of fetched corrections, which kept those of retired blocks. Class histograms
+on 5e7 rows and 2,000 days confirmed that leak, but as the smallest of three causes. From transaction 12 to 98, a worker grew by 39 to 82 MB:
+
+| Cause | Evidence | Cure |
+|---|---|---|
+| The buffer pool was only cleared after 2 s without use, so it stayed at its all-time peak | 33 to 51 MB more in byte arrays, with about 2,000 to 3,400 more instances | Every 10 s, drop the buffers that were free throughout |
+| So did each compute thread's scratch arrays | Up to 41 MB more in arrays of longs and doubles, with nine sets throughout | Discard them every 10 s |
+| Overlays of retired blocks and rewritten ranges | 88 to 173 entries became 894 to 1,000; about 2.5 MB, from the bytes moved | A build evicts those of its chunks that it does not use. At most 122 entries remain |
+
+Dropping a chunk cannot release its overlays, because every correction drops the chunk and its successor needs them. So those of a dropped
+table stay until they are evicted. The cures were only measured together: one run of each version with 2e8 rows, on an otherwise idle machine with 32 cores.
+
+| Largest worker heap after transaction, MB | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 103 | 325 | 396 | 436 | 445 | 460 | 462 | 480 | 537 | 511 | 517 |
+| After | 120 | 307 | 322 | 333 | 250 | 306 | 301 | 273 | 245 | 238 | 229 |
+
+A search after a transaction took 0.59 s before and 0.55 s after, at the median. The last took 0.44 s, against 0.28 s warm. The disks held 2.9 to
+4.3 GB, and for each corrected row, 65 rows were rewritten and 450 bytes written.
 
 ## On the reference cluster
 

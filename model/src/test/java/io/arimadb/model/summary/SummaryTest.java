@@ -157,9 +157,7 @@ class SummaryTest {
             double mergeError = chunkCount > 1 ? Math.ulp(maxHalfEnergy) : 0;
             assertThat(energies.halfEnergies()[node])
                     .as("node %s", node)
-                    .isCloseTo(
-                            halfEnergy.doubleValue(),
-                            within(1e-12 * halfEnergy.doubleValue() + mergeError));
+                    .isCloseTo(halfEnergy.doubleValue(), within(1e-12 * halfEnergy.doubleValue() + mergeError));
             assertThat(energies.heads()[node]).isCloseTo(head.doubleValue(), within(1e-13 * values.length));
             assertThat(energies.tails()[node]).isCloseTo(tail.doubleValue(), within(1e-13 * values.length));
         }

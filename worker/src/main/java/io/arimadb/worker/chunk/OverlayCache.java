@@ -148,7 +148,11 @@ final class OverlayCache {
             FetchRowsRequest template, BlockSource block, List<PlannedChunk> chunks, Tombstones tombstones) {
         CommitOrder order = BlockMessages.fromMessage(block.getBlocks(0).getCommitOrder());
         Function<PlannedChunk, Key> toKey = chunk -> new Key(
-                chunk.getId().getTableId(), chunk.getId().getColumnIndex(), getInterval(chunk), getBlockId(block), order);
+                chunk.getId().getTableId(),
+                chunk.getId().getColumnIndex(),
+                getInterval(chunk),
+                getBlockId(block),
+                order);
         Map<PlannedChunk, Overlay> overlays = new HashMap<>();
         List<PlannedChunk> uncached = new ArrayList<>();
         for (PlannedChunk chunk : chunks) {

@@ -1,10 +1,9 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.OnDuplicate;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.Readings;
 import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,7 +41,8 @@ class MemoryPoolTest {
             slab.memory().fill(staleByte);
             slab.release().run();
             try (var chunk = ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR))) {
-                assertThat(chunk.getValues().getSegment().address()).isEqualTo(slab.memory().address());
+                assertThat(chunk.getValues().getSegment().address())
+                        .isEqualTo(slab.memory().address());
                 assertThat(chunk.getValues().getSegment().byteSize()).isEqualTo((long) Double.BYTES * readings.count());
                 return slab.memory().asSlice(0, chunk.getByteSize()).toArray(ValueLayout.JAVA_BYTE);
             }

@@ -1,9 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.storage.CommitOrder;
-import io.arimadb.storage.Tombstone;
-import io.arimadb.storage.Tombstones;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -29,8 +25,11 @@ import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.Tombstone;
+import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.worker.block.BlockStore;
 import java.io.IOException;
