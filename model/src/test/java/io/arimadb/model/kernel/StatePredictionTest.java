@@ -72,6 +72,18 @@ class StatePredictionTest {
         }
     }
 
+    /** The interpolant is too coarse for this root's derivative. */
+    @Test
+    void nearlyDoubleRootMatchesTheSequentialRecurrence() {
+        double[] values = generateValues(1e9);
+        Order order = Order.of(1, 1, 2);
+        double[] coefficients = {0.5, -2 * 0.9995 * Math.cos(1e-4), 0.9995 * 0.9995};
+
+        Evaluation actual = createObjective(values, order, new ArrayList<>()).evaluate(coefficients, GRADIENT);
+
+        assertMatchesSequential(actual, values, order, coefficients);
+    }
+
     @Test
     void firstStateIsZeroAndTheOthersHaveTheLengthOfTheirForm() {
         LocalSeries series = LocalSeries.ofChunks(MemorySegment.ofArray(generateValues(0)), ROW_COUNTS);
