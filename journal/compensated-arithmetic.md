@@ -81,7 +81,7 @@ each pass was 1, 1e-16 and 7e-23. In doubles a double root at `1/N` had [stalled
 
 Over-differenced white noise still switches. Fourteen switches on three series of 4e7 rows were logged. Most had a coefficient below 5e-4, which must
 have 7 digits, beside a root within 1e-8 of 1 or a nearly double one. In six the independent errors of the sums alone exceeded the tolerance, and
-the delta basis would not remove those. So it was again not built, and the fallback was made cheaper.
+the delta basis was not expected to remove those ([it does](delta-basis-kernel.md)). So it was again not built, and the fallback was made cheaper.
 
 The wrong guess was that its cost is arithmetic. Each step of an MA filter waited for the store of the previous one, and the differences were
 scalar. With the previous output in registers and vector differences, the bits are the same. Best of 12 on a loaded machine, in ns/row:

@@ -9,6 +9,12 @@ package io.arimadb.model.kernel;
 public record Mismatch(double relative, double toleranceRatio) {
     private static final double MIN_TOLERANCE = 1e-12;
     private static final double MAX_AMPLIFIED_TOLERANCE = 1e-5;
+
+    /** Limits in compensated arithmetic, before {@link Precision#scaleTolerance}. Only the residuals affect the SSE. */
+    private static final double MAX_RESIDUAL_TOLERANCE_PER_ROW = 1e-18;
+
+    private static final double MAX_DERIVATIVE_TOLERANCE_PER_ROW = 1e-14;
+
     private static final double ROUNDING_ERROR = Math.ulp(1.0);
 
     /** Far below any series' values, and far above the input that stands for zero in a {@link Sweep}. */
@@ -25,8 +31,10 @@ public record Mismatch(double relative, double toleranceRatio) {
      */
     static Mismatch of(RecurrenceTask task, double[] differences, double[] magnitudes) {
         double memoryLength = Math.min((double) task.decayLength(), TIME_CONSTANTS_PER_DECAY * task.seriesRowCount());
-        double residualTolerance = amplifyTolerance(task, 4 * ROUNDING_ERROR * Math.sqrt(memoryLength));
-        double derivativeTolerance = amplifyTolerance(task, ROUNDING_ERROR * memoryLength);
+        double residualTolerance =
+                amplifyTolerance(task, 4 * ROUNDING_ERROR * Math.sqrt(memoryLength), MAX_RESIDUAL_TOLERANCE_PER_ROW);
+        double derivativeTolerance =
+                amplifyTolerance(task, ROUNDING_ERROR * memoryLength, MAX_DERIVATIVE_TOLERANCE_PER_ROW);
         FilterGraph graph = task.recurrence().getGraphs().exact();
         double relative = 0;
         double toleranceRatio = 0;
@@ -42,14 +50,17 @@ public record Mismatch(double relative, double toleranceRatio) {
     }
 
     /**
-     * Further roots amplify the rounding error of the slowest one. Compensated arithmetic keeps the strict tolerance,
-     * because its mismatch does not reach the optimizer's estimate of rounding errors.
+     * Further roots amplify the rounding error of the slowest one. The mismatch of compensated arithmetic does not reach the
+     * optimizer's estimate of rounding errors, so its tolerance grows only to {@code compensatedLimitPerRow} times the row
+     * count. That keeps short series strict, where another pass is cheap (journal/delta-basis-kernel.md).
      */
-    private static double amplifyTolerance(RecurrenceTask task, double singleRootTolerance) {
-        boolean isStrict = task.recurrence().getPrecision() != Precision.DOUBLE;
-        double amplified =
-                isStrict ? 0 : singleRootTolerance * task.recurrence().getTransientGain();
-        return Math.max(Math.max(MIN_TOLERANCE, singleRootTolerance), Math.min(amplified, MAX_AMPLIFIED_TOLERANCE));
+    private static double amplifyTolerance(
+            RecurrenceTask task, double singleRootTolerance, double compensatedLimitPerRow) {
+        double limit = task.recurrence().getPrecision() == Precision.DOUBLE
+                ? MAX_AMPLIFIED_TOLERANCE
+                : compensatedLimitPerRow * task.seriesRowCount();
+        double amplified = singleRootTolerance * task.recurrence().getTransientGain();
+        return Math.max(Math.max(MIN_TOLERANCE, singleRootTolerance), Math.min(amplified, limit));
     }
 
     /** Returns whether another pass is required. It is not after an overflow, which the sums show. */

@@ -14,6 +14,14 @@ public record StartConfirmation(ParameterTransform transform, double expectedSum
 
     private static final double MAX_RELATIVE_SUM_DIFFERENCE = 1e-9;
 
+    /** Rounding errors in doubles gave steps below 1e-7, and starts that were not minima gave steps above 1e-4. */
+    private static final double MAX_ROUNDING_STEP_LENGTH = 1e-6;
+
+    /** Returns whether {@code step}, the first one in doubles, may consist of rounding errors alone. */
+    boolean isPlausibleAfter(Step step) {
+        return step.isNewton() && step.getLength() <= MAX_ROUNDING_STEP_LENGTH;
+    }
+
     /** Returns whether {@code step}, the first one from that minimum, confirms it. The optimizer then converges at once. */
     public boolean isConfirmedBy(Step step) {
         double[] target = step.findTarget(transform);
