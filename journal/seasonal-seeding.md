@@ -83,4 +83,4 @@ known to be slow delays the reduction by its timeout, where the hedged first ste
 ## Not cured
 
 A weekly root next to the unit circle, as with `shape => 'load'`, still takes 14 passes with the Hessian, in groups that wait for each other.
-Warm, on 6e8 rows, the one order took 16.3 s, and 15.5 s in 0.3.0 (one run each).
+Warm, on 6e8 rows, the one order took 16.3 s, and 15.5 s in 0.3.0 (one run each). [A later change](seasonal-roots.md) reduced it to 10 cheaper passes.

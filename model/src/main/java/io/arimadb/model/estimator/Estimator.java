@@ -150,7 +150,10 @@ public final class Estimator {
         Starts starts = findPlan(series, order).starts();
         listener.onPhase(FitPhase.ITERATING);
         RowIteration iteration = new RowIteration(
-                passes -> new ChunkedObjective(series, order, options, passes), series.getRowCount(), listener);
+                passes -> new ChunkedObjective(series, order, options, passes),
+                series.getRowCount(),
+                listener,
+                startingRule.isExtrapolated(series, order));
         return Minimization.run(iteration, levels, starts);
     }
 

@@ -29,7 +29,8 @@ public record BoundaryScan(List<double[]> startStates, double[] endState, Mismat
                 : scan;
     }
 
-    private static BoundaryScan scanStates(
+    /** As the public method, with one {@code transfer}. */
+    static BoundaryScan scanStates(
             RecurrenceTask task,
             IntUnaryOperator rowCounts,
             List<double[]> assumedStates,

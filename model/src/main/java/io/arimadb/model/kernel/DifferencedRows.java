@@ -4,6 +4,7 @@ import static io.arimadb.model.DoubleDoubles.getSumError;
 import static io.arimadb.model.kernel.FilterGraph.MAX_TILE_LENGTH;
 import static io.arimadb.model.kernel.VectorKernel.SPECIES;
 
+import io.arimadb.model.series.ChunkValues;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.DoubleVector;
@@ -71,6 +72,23 @@ final class DifferencedRows {
         this.sourceStepCount = sourceStepCount;
         this.format = format;
         totalDifferenceLag = format.getTotalLag();
+    }
+
+    /** Views {@code elements}, which interleave all lanes and need no differencing. The rows before them equal {@code earlierValue}. */
+    static DifferencedRows wrapLanes(double[] elements, double earlierValue) {
+        int laneCount = ChunkValues.LANE_COUNT;
+        Source source = (firstStep, stepCount, target) -> {
+            int earlierCount = Math.clamp(-firstStep, 0, stepCount) * laneCount;
+            Arrays.fill(target, 0, earlierCount, earlierValue);
+            System.arraycopy(
+                    elements,
+                    (int) Math.max(0, firstStep) * laneCount,
+                    target,
+                    earlierCount,
+                    stepCount * laneCount - earlierCount);
+        };
+        return new DifferencedRows(
+                source, laneCount, elements.length / laneCount, new Format(List.of(), Precision.DOUBLE));
     }
 
     int getLaneCount() {

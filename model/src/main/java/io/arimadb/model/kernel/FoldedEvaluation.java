@@ -12,10 +12,8 @@ import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -84,14 +82,19 @@ final class FoldedEvaluation {
 
     /** Returns whether {@code task} is folded on the chunks of {@code rowCount} rows that follow the decay of the zero start. */
     static boolean supportsChunks(RecurrenceTask task, int rowCount) {
-        List<Polynomial> polynomials = task.recurrence().getShape().order().getMaPolynomials();
         return task.seeding() == Seeding.CHUNKS
                 && task.output() == Output.SUMS
-                && !polynomials.isEmpty()
-                && polynomials.getLast().degree() == 1
-                && polynomials.getLast().period() >= MIN_PERIOD
+                && supportsOrder(task.recurrence().getShape().order())
                 && createParameters(task.recurrence()).computeErrorGain() <= MAX_ERROR_GAIN
                 && MIN_SEEDS_PER_LANE * getSeedLength(task.recurrence()) <= rowCount / LANE_COUNT;
+    }
+
+    /** Returns whether the last MA polynomial of {@code order} has a {@link PeriodFold}. */
+    static boolean supportsOrder(Order order) {
+        List<Polynomial> polynomials = order.getMaPolynomials();
+        return !polynomials.isEmpty()
+                && polynomials.getLast().degree() == 1
+                && polynomials.getLast().period() >= MIN_PERIOD;
     }
 
     /** Returns a bound on the doubles that folding takes for each lane: the seed, and a turn of the rows. */
@@ -133,7 +136,7 @@ final class FoldedEvaluation {
         }
     }
 
-    private static PeriodFold.Parameters createParameters(Recurrence recurrence) {
+    static PeriodFold.Parameters createParameters(Recurrence recurrence) {
         Order order = recurrence.getShape().order();
         Polynomial folded = order.getMaPolynomials().getLast();
         double[] weights = recurrence.getWeights();
@@ -148,13 +151,13 @@ final class FoldedEvaluation {
     }
 
     /** Returns the number of rows at the end of a seed that are those of the series. */
-    private static long getUnfoldedLength(Recurrence recurrence) {
+    static long getUnfoldedLength(Recurrence recurrence) {
         return recurrence.getCouplingLength()
                 + recurrence.getShape().order().getArLag()
                 + Ints.max(recurrence.getGraphs().steady().maxLags());
     }
 
-    private static long getSeedLength(Recurrence recurrence) {
+    static long getSeedLength(Recurrence recurrence) {
         PeriodFold.Parameters parameters = createParameters(recurrence);
         return getUnfoldedLength(recurrence) + (long) parameters.chainLength() * parameters.period();
     }
@@ -186,7 +189,7 @@ final class FoldedEvaluation {
     private void seedLanes() {
 
         for (int lane = 0; lane < LANE_COUNT; lane++) {
-            historyFold.writePeriods(seeds, lane, LANE_COUNT);
+            historyFold.writePeriods(parameters.chainLength(), seeds, lane, LANE_COUNT);
             historyFold.appendLane(laneFold, lane, rows.getLaneLength());
         }
         List<double[]> startStates = runSeeds();
@@ -198,25 +201,11 @@ final class FoldedEvaluation {
 
     /** Computes the products too, since a loop without them would be one more to compile. */
     private List<double[]> runSeeds() {
-        int stepCount = seeds.length / LANE_COUNT;
-        DifferencedRows seedRows = new DifferencedRows(
-                this::readSeeds, LANE_COUNT, stepCount, new DifferencedRows.Format(List.of(), Precision.DOUBLE));
-        Sweep seedSweep = new Sweep(task.recurrence(), graph, kernelKind, seedRows);
+        Sweep seedSweep =
+                new Sweep(task.recurrence(), graph, kernelKind, DifferencedRows.wrapLanes(seeds, parameters.center()));
         seedSweep.startAt(0, ZERO_STATES);
-        seedSweep.runUntil(stepCount, graph.sumKernels());
-        return IntStream.range(0, LANE_COUNT).mapToObj(seedSweep::getState).toList();
-    }
-
-    /** The rows before a seed equal the mean, so they add nothing to any signal. */
-    private void readSeeds(long firstStep, int stepCount, double[] target) {
-        int constantCount = Math.clamp(-firstStep, 0, stepCount) * LANE_COUNT;
-        Arrays.fill(target, 0, constantCount, parameters.center());
-        System.arraycopy(
-                seeds,
-                (int) Math.max(0, firstStep) * LANE_COUNT,
-                target,
-                constantCount,
-                stepCount * LANE_COUNT - constantCount);
+        seedSweep.runUntil(seeds.length / LANE_COUNT, graph.sumKernels());
+        return seedSweep.getStates();
     }
 
     private void sweepLanes(int firstStep, int endStep) {

@@ -36,6 +36,9 @@ final class LaneIteration {
     private double[] endState = new double[0];
     private boolean usesCache;
 
+    /** Whether the next scan follows a fold. Its start states are not true, so a scan without coupling would be discarded. */
+    private boolean isFolded;
+
     /** Whether the current sweep is the first, which starts all lanes from zero so that it is independent of the start state. */
     private boolean isZeroSweep;
 
@@ -77,6 +80,13 @@ final class LaneIteration {
         int firstStep = isSeeded ? laneLength - (int) task.decayLength() : 0;
         usesCache = laneLength - firstStep >= MIN_CACHED_STEP_COUNT && task.seeding() != Seeding.CHUNKS;
         List<double[]> cachedStates = usesCache ? cache.removeStates() : null;
+        if (firstRow == 0 && FoldedLaneStates.supportsTask(task, laneLength)) {
+            FoldedLaneStates folded = new FoldedLaneStates(task.recurrence(), graph, sweep.getKernelKind(), rows);
+            isFolded = true;
+            startStates = folded.computeStartStates();
+            finishZeroSweep(cachedStates == null ? folded.computeEndStates() : cachedStates);
+            return;
+        }
         if (cachedStates != null) {
             finishZeroSweep(cachedStates);
             return;
@@ -173,8 +183,12 @@ final class LaneIteration {
 
     /** The scan begins with an added range that needs no correction and ends in the true start state of lane 0. */
     private void scanLanes(List<double[]> laneStates) {
-        BoundaryScan scan =
-                BoundaryScan.scanStates(task, _ -> laneLength, prependState(startStates), prependState(laneStates));
+        List<double[]> assumedStates = prependState(startStates);
+        List<double[]> endStates = prependState(laneStates);
+        BoundaryScan scan = isFolded
+                ? BoundaryScan.scanStates(task, _ -> laneLength, assumedStates, endStates, StateTransfer.COUPLED)
+                : BoundaryScan.scanStates(task, _ -> laneLength, assumedStates, endStates);
+        isFolded = false;
         progress.recordPass(scan.mismatch());
         mismatch = scan.mismatch().relative();
         startStates = scan.startStates().subList(1, LANE_COUNT + 1);

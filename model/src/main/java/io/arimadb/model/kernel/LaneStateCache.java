@@ -19,6 +19,9 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
     /** A chunk's entries hold at most one state element for this many of its rows. */
     private static final int ROWS_PER_ELEMENT = 32;
 
+    /** With the Hessian, the lanes of one weekly order already exceed {@link #ROWS_PER_ELEMENT} (journal/seasonal-roots.md). */
+    private static final int ROWS_PER_SEASONAL_ELEMENT = 8;
+
     private record Key(
             Recurrence.Parameters parameters,
             long seriesRowCount,
@@ -55,7 +58,8 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
     }
 
     private Entries getEntries() {
-        int elementCount = values.getRowCount() / ROWS_PER_ELEMENT;
+        boolean isSeasonal = task.recurrence().getShape().order().isSeasonal();
+        int elementCount = values.getRowCount() / (isSeasonal ? ROWS_PER_SEASONAL_ELEMENT : ROWS_PER_ELEMENT);
         return values.memoize(
                 new EntriesKey((long) elementCount * Double.BYTES),
                 Entries.class,

@@ -74,20 +74,23 @@ final class PeriodFold {
         }
     }
 
-    /** Writes the {@code chainLength} equivalent periods of this fold of one lane, oldest first, {@code stride} apart. */
-    void writePeriods(double[] target, int firstIndex, int stride) {
-        int period = parameters.period;
-        double[] values = new double[coefficients.length];
-        for (int phase = 0; phase < period; phase++) {
+    /**
+     * Writes the equivalent periods for a chain of {@code chainLength} filters, oldest first and with the lanes interleaved. Elements are
+     * {@code stride} apart.
+     */
+    void writePeriods(int chainLength, double[] target, int firstIndex, int stride) {
+        int columnCount = parameters.period * laneCount;
+        double[] values = new double[chainLength];
+        for (int column = 0; column < columnCount; column++) {
             for (int degree = 0; degree < values.length; degree++) {
-                values[degree] = coefficients[degree][phase];
+                values[degree] = coefficients[degree][column];
             }
             // A Taylor shift from z = r to z = 0.
             for (int lowest = 0; lowest < values.length; lowest++) {
                 for (int degree = values.length - 2; degree >= lowest; degree--) {
                     values[degree] -= parameters.root * values[degree + 1];
                 }
-                target[firstIndex + ((values.length - 1 - lowest) * period + phase) * stride] =
+                target[firstIndex + ((values.length - 1 - lowest) * columnCount + column) * stride] =
                         values[lowest] + parameters.center;
             }
         }

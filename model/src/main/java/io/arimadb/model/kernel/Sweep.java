@@ -62,6 +62,10 @@ final class Sweep {
         return sweep;
     }
 
+    KernelKind getKernelKind() {
+        return kernelKind;
+    }
+
     long getStep() {
         return step;
     }

@@ -176,9 +176,10 @@ public final class StartingRule {
         return end.isMinimum() && reference.isMinimum() && end.sumOfSquares() > reference.sumOfSquares() * (1 + margin);
     }
 
-    /** Returns whether the best run has a root that only an {@link ExtrapolatedFold} reaches. */
-    private boolean isExtrapolated(ChunkedSeries series, Order order) {
-        return findBestRun(series, order).isExtrapolated();
+    /** Returns whether the first start has a root that only an {@link ExtrapolatedFold} reaches, and so needs steps on the rows. */
+    public boolean isExtrapolated(ChunkedSeries series, Order order) {
+        return options.initialValues() != InitialValues.ZERO
+                && findBestRun(series, order).isExtrapolated();
     }
 
     /**

@@ -10,8 +10,10 @@ import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,27 @@ class LaneStateCacheTest {
                 .isNull();
     }
 
+    @Test
+    void weeklyHessianStatesFitAndGiveTheBitsOfAMiss() {
+        ChunkValues uncached = ChunkValues.copyOf(new Random(2).doubles(400_003).toArray());
+        ChunkValues cached =
+                uncached.withCache(new BudgetedCache(new MemoryBudget(1 << 24), "the test", 1 << 20), "chunk");
+        Order order = Order.parse("(2,0,1)(1,0,1)[48](0,1,1)[336]");
+        double[] coefficients = {1.3, -0.33, 0.2, 0.08, -0.07, -0.999};
+        RecurrenceTask task = RecurrenceTask.of(
+                new Recurrence(order, coefficients, DerivativeOrder.HESSIAN), 2 * FIRST_ROW_INDEX, Seeding.LANES);
+        double[] history = new Random(3).doubles(task.historyLength()).toArray();
+
+        evaluateTask(cached, task.withOutput(Output.END_STATE), history);
+        assertThat(new LaneStateCache(cached, task, createInput(task, history)).removeStates())
+                .hasSize(ChunkValues.LANE_COUNT);
+
+        evaluateTask(cached, task.withOutput(Output.END_STATE), history);
+        assertThat(evaluateTask(cached, task, history))
+                .usingRecursiveComparison()
+                .isEqualTo(evaluateTask(uncached, task, history));
+    }
+
     private static RecurrenceTask createTask(double root) {
         Recurrence recurrence = new Recurrence(Order.of(1, 1, 1), new double[] {0.5, -root}, DerivativeOrder.GRADIENT);
         return RecurrenceTask.of(recurrence, 2 * FIRST_ROW_INDEX, Seeding.LANES);
@@ -59,7 +82,8 @@ class LaneStateCacheTest {
 
     /** Only the second pass has a start state. */
     private static TaskInput createInput(RecurrenceTask task, double[] history) {
-        double[] startState = task.output() == Output.SUMS ? new double[] {1, 2, 3} : new double[0];
+        double[] startState = new double[task.output() == Output.SUMS ? task.getChunkOutputLength(FIRST_ROW_INDEX) : 0];
+        Arrays.setAll(startState, i -> i + 1);
         return new TaskInput(task, FIRST_ROW_INDEX, history, startState);
     }
 
