@@ -46,10 +46,17 @@ public final class Chunk {
     /** The number of open series that use the chunk. */
     int useCount;
 
+    volatile boolean isRemoved;
+
     Chunk(ChunkId id) {
         this.id = id;
         this.interval = BlockMessages.fromMessage(id.getInterval());
         this.validVersion = id.getVersion();
+    }
+
+    /** Returns whether the registry has removed this chunk, so that no later series has it. Needs no lock. */
+    public boolean isRemoved() {
+        return isRemoved;
     }
 
     /** Returns the live holders: the primary worker first, then in the order in which they received the chunk. */

@@ -28,14 +28,16 @@ public final class ChunkMaintenance implements AutoCloseable {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final ChunkBalancer balancer;
+    private final Runnable removalListener;
     private final GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
     private final Set<Integer> listedWorkerIds = new HashSet<>();
     private final ListMultimap<Integer, ChunkId> pendingDrops = ArrayListMultimap.create();
     private final ListenableFuture<?> firstInventory;
     private volatile boolean isClosed;
 
-    /** Starts the work, without blocking. */
-    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges) {
+    /** Starts the work, without blocking. {@code removalListener} runs after chunks have left {@code registry}. */
+    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges, Runnable removalListener) {
+        this.removalListener = removalListener;
         this.cluster = cluster;
         this.registry = registry;
         this.balancer = new ChunkBalancer(cluster, registry, sortedRanges);
@@ -99,7 +101,9 @@ public final class ChunkMaintenance implements AutoCloseable {
     }
 
     private void dropOutdatedChunks(WorkerSet workers) {
-        pendingDrops.putAll(registry.removeOutdatedChunks());
+        if (pendingDrops.putAll(registry.removeOutdatedChunks())) {
+            removalListener.run();
+        }
         for (int workerId :
                 pendingDrops.keySet().stream().filter(workers::isLive).toList()) {
             DropChunksRequest request = DropChunksRequest.newBuilder()

@@ -184,6 +184,7 @@ public final class ChunkRegistry implements AutoCloseable {
     private void removeChunk(Chunk chunk) {
         markAsUsed(chunk);
         chunks.remove(Position.of(chunk.id), chunk);
+        chunk.isRemoved = true;
         // A worker may have built the chunk for a request that was canceled.
         Stream.concat(chunk.bootIdsByHolder.keySet().stream(), Stream.of(chunk.primaryWorkerId, chunk.standbyWorkerId))
                 .filter(Objects::nonNull)

@@ -111,7 +111,8 @@ final class DistributedSeries implements TableSeries {
 
     @Override
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
-        return type.cast(shared.memory.getStatistic(shared.runner.sequence().getDigest(), key, computation));
+        ChunkSequence sequence = shared.runner.sequence();
+        return type.cast(shared.memory.getStatistic(new SeriesVersion(sequence.getDigest(), sequence.getChunks()), key, computation));
     }
 
     @Override

@@ -11,7 +11,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.summary.SeriesSummary;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -103,12 +103,19 @@ final class SeriesMemory implements AutoCloseable {
     }
 
     /** Keeps the statistic until this series is closed, even if the shared cache evicts it. */
-    Object getStatistic(long seriesDigest, StatisticKey key, Supplier<?> computation) {
-        Object sharedKey = List.of(seriesDigest, key);
+    Object getStatistic(SeriesVersion series, StatisticKey key, Supplier<?> computation) {
+        Object sharedKey = new CacheKey(series, key);
         return statistics.computeIfAbsent(sharedKey, _ -> new Memo<>()).get(() -> {
             holdBytes(key.estimateBytes());
             return cache.getValue(sharedKey, key.estimateBytes(), computation);
         });
+    }
+
+    /** Evicts the statistics of the series that can no longer be opened. */
+    static void removeObsoleteStatistics(BudgetedCache cache) {
+        Map<SeriesVersion, Boolean> isObsoleteBySeries = new HashMap<>();
+        cache.removeValues(key -> key instanceof CacheKey cacheKey
+                && isObsoleteBySeries.computeIfAbsent(cacheKey.series, SeriesVersion::isObsolete));
     }
 
     BudgetedCache getSharedCache() {
@@ -172,6 +179,8 @@ final class SeriesMemory implements AutoCloseable {
             growthLock.release();
         }
     }
+
+    private record CacheKey(SeriesVersion series, StatisticKey statistic) {}
 
     private record ShareKey(UserIdentity owner, String usage) {
         @Override

@@ -1,5 +1,12 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.coordinator.chunk.ChunkRegistry;
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.chunk.CountedInterval;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +16,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.series.StatisticKey;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -51,23 +59,47 @@ class SeriesMemoryTest {
     @Test
     void stepRunsWhileHeldMemoryIsFull() {
         SeriesMemory memory = createMemory("ann");
-        memory.getStatistic(1, new Key(budget.getMaxShareBytes()), () -> 1);
+        memory.getStatistic(createVersion(1), new Key(budget.getMaxShareBytes()), () -> 1);
         long stepBytes = memory.getMaxStepBytes();
 
         long reservedBytes = memory.callWithMemory(
                 "a step", stepBytes, () -> memory.callWithMemory("its pass", stepBytes, budget::getReservedBytes));
 
         assertThat(reservedBytes).isEqualTo(budget.getMaxShareBytes() + stepBytes);
-        assertThatThrownBy(() -> memory.getStatistic(2, new Key(MIB), () -> 1))
+        assertThatThrownBy(() -> memory.getStatistic(createVersion(2), new Key(MIB), () -> 1))
                 .hasMessageContainingAll("a series with its summaries needs 121 MiB", "memory budget of 180 MiB");
         memory.close();
         assertThat(budget.getReservedBytes()).isZero();
     }
 
     @Test
+    void statisticsLeaveTheCacheWithAnyChunkOfTheirSeries() {
+        InMemoryCatalog catalog = new InMemoryCatalog(1);
+        new CatalogFixture(catalog).createTable(CatalogFixture.ADMINISTRATOR, "load");
+        // This budget has no room for an unused chunk, so a release removes it.
+        ChunkRegistry registry = new ChunkRegistry(catalog, new MemoryBudget(100));
+        List<Chunk> chunks = registry.acquireChunks(
+                catalog.read().getTable("load"),
+                1,
+                List.of(new CountedInterval(new KeyRange(0, 0), 1), new CountedInterval(new KeyRange(1, 1), 1)));
+        SeriesVersion prefix = new SeriesVersion(1, chunks.subList(0, 1));
+        SeriesVersion whole = new SeriesVersion(2, chunks);
+        SeriesMemory memory = createMemory("ann");
+        memory.getStatistic(prefix, new Key(MIB), () -> 1);
+        memory.getStatistic(whole, new Key(MIB), () -> 1);
+
+        registry.releaseChunks(chunks.subList(1, 2));
+        SeriesMemory.removeObsoleteStatistics(cache);
+
+        SeriesMemory later = createMemory("bob");
+        assertThat(later.getStatistic(prefix, new Key(MIB), () -> 2)).isEqualTo(1);
+        assertThat(later.getStatistic(whole, new Key(MIB), () -> 2)).isEqualTo(2);
+    }
+
+    @Test
     void stepThatCannotFitBesideItsSeriesIsRefused() {
         SeriesMemory memory = createMemory("ann");
-        memory.getStatistic(1, new Key(50 * MIB), () -> 1);
+        memory.getStatistic(createVersion(1), new Key(50 * MIB), () -> 1);
 
         assertThatThrownBy(() -> memory.callWithMemory("a step", 100 * MIB, () -> 1))
                 .hasMessageContainingAll("a step needs 100 MiB", "limited to 86 MiB");
@@ -89,15 +121,15 @@ class SeriesMemoryTest {
     @Test
     void seriesKeepsAStatisticThatTheCacheCannot() {
         SeriesMemory memory = createMemory("ann");
-        memory.getStatistic(1, new Key(MIB), () -> 1);
-        memory.getStatistic(1, new Key(20 * MIB), () -> 1);
-        assertThat(memory.getStatistic(1, new Key(20 * MIB), () -> 2)).isEqualTo(1);
+        memory.getStatistic(createVersion(1), new Key(MIB), () -> 1);
+        memory.getStatistic(createVersion(1), new Key(20 * MIB), () -> 1);
+        assertThat(memory.getStatistic(createVersion(1), new Key(20 * MIB), () -> 2)).isEqualTo(1);
         memory.close();
 
         SeriesMemory later = createMemory("bob");
-        assertThat(later.getStatistic(1, new Key(MIB), () -> 2)).isEqualTo(1);
-        assertThat(later.getStatistic(2, new Key(MIB), () -> 2)).isEqualTo(2);
-        assertThat(later.getStatistic(1, new Key(20 * MIB), () -> 2)).isEqualTo(2);
+        assertThat(later.getStatistic(createVersion(1), new Key(MIB), () -> 2)).isEqualTo(1);
+        assertThat(later.getStatistic(createVersion(2), new Key(MIB), () -> 2)).isEqualTo(2);
+        assertThat(later.getStatistic(createVersion(1), new Key(20 * MIB), () -> 2)).isEqualTo(2);
     }
 
     /** Returns once the series is queued or admitted. */
@@ -116,6 +148,10 @@ class SeriesMemoryTest {
             throw new AssertionError("the series of " + owner + " was queued");
         });
         return memory;
+    }
+
+    private static SeriesVersion createVersion(long digest) {
+        return new SeriesVersion(digest, List.of());
     }
 
     private SeriesMemory createMemory(String owner) {
