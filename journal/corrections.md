@@ -91,6 +91,19 @@ table stay until they are evicted. The cures were only measured together: one ru
 A search after a transaction took 0.59 s before and 0.55 s after, at the median. The last took 0.44 s, against 0.28 s warm. The disks held 2.9 to
 4.3 GB, and for each corrected row, 65 rows were rewritten and 450 bytes written.
 
+### The leader's heap
+
+In that run it still rose from 58 to 81 MB. Three quarters of such growth were the summaries of earlier versions of the series, which no search can
+open again. They now leave the cache with any of their chunks. One run each of 2e7 rows and 2,000 days, on a loaded machine:
+
+| Coordinator heap after transaction, MB | 0 | 20 | 60 | 100 | 140 | 200 |
+|---|---|---|---|---|---|---|
+| Before | 26 | 43 | 61 | 67 | 73 | 88 |
+| After | 26 | 42 | 52 | 51 | 52 | 59 |
+
+About 0.07 MB a transaction remains. Histograms show two cache entries, probably the drawn readings at the boundaries of changed chunks, which stay until they are
+evicted. They also show the outcomes of fits and the samples of Ratis's metrics.
+
 ## On the reference cluster
 
 [The release's measurements](release-0.3.0.md) have the times. The first run showed two more costs of blocks times tombstones, which

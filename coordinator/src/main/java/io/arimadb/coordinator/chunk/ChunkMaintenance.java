@@ -36,7 +36,8 @@ public final class ChunkMaintenance implements AutoCloseable {
     private volatile boolean isClosed;
 
     /** Starts the work, without blocking. {@code removalListener} runs after chunks have left {@code registry}. */
-    public ChunkMaintenance(ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges, Runnable removalListener) {
+    public ChunkMaintenance(
+            ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges, Runnable removalListener) {
         this.removalListener = removalListener;
         this.cluster = cluster;
         this.registry = registry;

@@ -112,7 +112,8 @@ final class DistributedSeries implements TableSeries {
     @Override
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         ChunkSequence sequence = shared.runner.sequence();
-        return type.cast(shared.memory.getStatistic(new SeriesVersion(sequence.getDigest(), sequence.getChunks()), key, computation));
+        return type.cast(shared.memory.getStatistic(
+                new SeriesVersion(sequence.getDigest(), sequence.getChunks()), key, computation));
     }
 
     @Override

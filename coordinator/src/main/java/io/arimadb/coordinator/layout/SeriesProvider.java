@@ -58,7 +58,8 @@ public final class SeriesProvider implements SeriesSource {
         registry = new ChunkRegistry(cluster.catalog(), budget);
         dispatcher = new ChunkDispatcher(cluster, registry, sortedRanges);
 
-        maintenance = new ChunkMaintenance(cluster, registry, sortedRanges, () -> SeriesMemory.removeObsoleteStatistics(statistics));
+        maintenance = new ChunkMaintenance(
+                cluster, registry, sortedRanges, () -> SeriesMemory.removeObsoleteStatistics(statistics));
     }
 
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */

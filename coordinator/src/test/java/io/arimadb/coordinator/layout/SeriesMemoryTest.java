@@ -1,20 +1,19 @@
 package io.arimadb.coordinator.layout;
 
-import io.arimadb.coordinator.chunk.ChunkRegistry;
-import io.arimadb.coordinator.chunk.Chunk;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.coordinator.catalog.InMemoryCatalog;
-import io.arimadb.coordinator.catalog.CatalogFixture;
-import io.arimadb.coordinator.chunk.CountedInterval;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.chunk.Chunk;
+import io.arimadb.coordinator.chunk.ChunkRegistry;
+import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.model.series.StatisticKey;
+import io.arimadb.storage.KeyRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -123,13 +122,15 @@ class SeriesMemoryTest {
         SeriesMemory memory = createMemory("ann");
         memory.getStatistic(createVersion(1), new Key(MIB), () -> 1);
         memory.getStatistic(createVersion(1), new Key(20 * MIB), () -> 1);
-        assertThat(memory.getStatistic(createVersion(1), new Key(20 * MIB), () -> 2)).isEqualTo(1);
+        assertThat(memory.getStatistic(createVersion(1), new Key(20 * MIB), () -> 2))
+                .isEqualTo(1);
         memory.close();
 
         SeriesMemory later = createMemory("bob");
         assertThat(later.getStatistic(createVersion(1), new Key(MIB), () -> 2)).isEqualTo(1);
         assertThat(later.getStatistic(createVersion(2), new Key(MIB), () -> 2)).isEqualTo(2);
-        assertThat(later.getStatistic(createVersion(1), new Key(20 * MIB), () -> 2)).isEqualTo(2);
+        assertThat(later.getStatistic(createVersion(1), new Key(20 * MIB), () -> 2))
+                .isEqualTo(2);
     }
 
     /** Returns once the series is queued or admitted. */
