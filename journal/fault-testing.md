@@ -249,13 +249,14 @@ and after each of six corrections next to chunk boundaries (in the first build, 
 |---|---|
 | Two or three workers, a load in time order and a new table for each correction, against five workers that were killed and paused, a shuffled load, warm caches, concurrent searches and AVX2 | 563 fits on four builds, all bit-identical, with equal pass counts |
 | `Oracle`, with one Newton step from the estimate | 13 fits: coefficients within 5e-11, log-likelihoods within 7e-16. One was on the boundary |
+| The same with two steps, on 1e7 rows with real, negative, oscillating and nearly double MA roots of modulus 0.999 to 0.9999, and on feeders | 13 fits: coefficients within 4e-11 |
 | `fit --sequential`, with drawn values | 9 fits, all equal |
 
 Bulk connections need TLS, which the local cluster lacks. Four workers with TLS sorted a shuffled copy of that series 30 times, and one was
 paused or killed each time, nearly always once the bulk ports had sent 5 MB. All fits had the bits of the load in time order, and all checksums matched.
 
-**Runs,** on an overloaded machine, with two or three clients. The last four follow the fix of the admission. The failed run was not repeated
-whole, so no run shows that fix under the same backlog; `SeriesMemoryTest` shows the order.
+**Runs,** on an overloaded machine, with two or three clients. The last five follow the fix of the admission. The machine was less
+loaded in the repetition, so its backlog may have been smaller; `SeriesMemoryTest` shows the order.
 
 | Seed | Faults and options | Result |
 |---|---|---|
@@ -268,3 +269,4 @@ whole, so no run shows that fix under the same backlog; `SeriesMemoryTest` shows
 | 12008 | `full-disk,foreign-worker,clustering,delete` | No violation in 353 models |
 | 12010 | `crash,clustering`; chunks of 65,536 | No violation in 136 models |
 | 12011 | `log-damage,old-catalog,snapshot,stalled-disk,decommission` | No violation in 178 models |
+| 12001 | All: the failed run again, unchanged | No violation in 2,329 models |
