@@ -16,7 +16,7 @@ without, against about 4 in doubles. Of 96 fits of `(0..5,1..2,2..3)` on four se
 | The summary's descent stopped when a Newton step was longer than half of the previous one and its decrease unmeasurable. In a curved valley that is no sign of noise, and the rows then took two or three steps | (p,1,3) | On an exact summary it continues for up to 8 such steps that are longer than 1e-6 |
 | An ill-conditioned minimum never took the summary's Hessian in compensated arithmetic, although a confirmation in doubles does | (p,1,3) | A compensated gradient may confirm the start. If it does not, the rows' Hessian follows as before |
 | At a nearly double root the scan left a mismatch of 4e-17, 460 times the tolerance, so the sums ran twice | (p,2,3) | The tolerance grows with the transient gain, as in doubles, but at 8e8 rows only to 8e-20 for residuals and 8e-16 for derivatives |
-| The last evaluation computed a Hessian within 1e-5 of the previous one | Both | A well-conditioned Hessian is reused |
+| The last evaluation computed a Hessian within 1e-5 of the previous one | Both | A well-conditioned Hessian was reused ([since removed](summary-hessian-check.md)) |
 
 ## Design 1: fewer compensated Hessians (chosen)
 

@@ -20,6 +20,8 @@ class SurveyCommandTest {
                 "--cases 1 --kinds ALTERNATING --min-rows 3e5 --max-rows 3e5 --orders (0,1,3..5) --chunk-rows 300000",
                 "--cases 1 --kinds NEAR_UNIT_MA --seed 2100179 --min-rows 30635 --max-rows 30635 --orders (0,1,5) --chunk-rows 140",
                 "--cases 1 --kinds ALTERNATING --seed 915022 --min-rows 404993 --max-rows 404993 --orders (1,1,1)(1,0,0)[48] --chunk-rows 367947",
+                "--cases 1 --kinds ZERO_START --seed 31 --min-rows 17153 --max-rows 17153 --orders (3,0,5) --chunk-rows 62,4289,5104",
+                "--cases 1 --kinds TREND --seed 8562 --min-rows 6129 --max-rows 6129 --orders (5,0,5) --chunk-rows 1533",
                 "--cases 1 --kinds TWICE_INTEGRATED --min-rows 2e4 --max-rows 2e4 --orders (0,0,5) --chunk-rows 1666"
             })
     void meetsEveryTarget(String arguments) {

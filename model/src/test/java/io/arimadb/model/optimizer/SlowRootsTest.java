@@ -63,8 +63,8 @@ class SlowRootsTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
-            value = {"39; (4,1,3); GRADIENT", "43; (3,1,3); GRADIENT", "43; (5,1,3); HESSIAN GRADIENT"})
-    void lastCompensatedEvaluationOmitsTheHessian(long seed, String text, String expectedDerivativeOrders) {
+            value = {"39; (4,1,3); GRADIENT", "43; (3,1,3); GRADIENT", "43; (5,1,3); HESSIAN HESSIAN"})
+    void onlyAConfirmationOmitsTheCompensatedHessian(long seed, String text, String expectedDerivativeOrders) {
         LocalSeries series = generateSeries(SeriesSpec.Shape.ARIMA, seed);
         StringJoiner derivativeOrders = new StringJoiner(" ");
         InterceptedSeries interceptedSeries = new InterceptedSeries(series, (task, chunkInputs) -> {
