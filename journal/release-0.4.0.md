@@ -2,7 +2,8 @@
 
 Two reference clusters ran at once, on hosts that they may have shared. On the first, release 0.3.0 (ba9e6af) and this release alternated three times.
 The new runs are three successive commits: 7c0af9b1, b0b7a610 with a trace of the leader's jobs, and a966ec50. All other figures are single runs of one of them.
-The later changes to [compensated arithmetic](delta-basis-kernel.md), [seasonal roots](seasonal-roots.md) and cache eviction were not timed there.
+The later changes to [compensated arithmetic](delta-basis-kernel.md), [seasonal roots](seasonal-roots.md), [the Hessian check](summary-hessian-check.md) and cache eviction were not timed there.
+On one machine with 1e8 rows, three alternating runs gave a warm p50 of 0.19 to 0.37 s before them and 0.21 to 0.30 s after.
 [Performance](../docs/performance.md) has the commands.
 
 ## 3e9 feeder rows
