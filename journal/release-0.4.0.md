@@ -84,3 +84,24 @@ While a table clustered, some writes took 6 to 7 s. Two concurrent loads of 3e9 
 
 **Settlement.** Three of the 40 searches took over 2.3 s. One met the leader's failover, and one fetched a transaction's rows itself, before any preload had.
 A search in that position still costs what the changed chunks cost, and not what the corrections do.
+
+## The last fault runs
+
+`bin/arimadb check` ran at e010c5cc. The local runs each had an eight-core machine, and the first three together cover all 15 kinds of fault.
+
+| Seed | Faults | Result |
+|---|---|---|
+| 14001 | crash, log-damage, old-catalog, snapshot, reduction | No violation in 398 models |
+| 14002 | stalled-disk, full-disk, open-transaction, foreign-worker, slow-read | A coordinator could not restart: its port was in use. After the fix below, no violation in 1,133 models |
+| 14004 | copied-worker, decommission, clustering, rebalancing, delete | No violation in 1,189 models |
+| 14006 | crash and clustering, with `--rows 1200000 --chunk-rows 65536` | No violation in 177 models |
+| 14010 | `--connect --rows 5000000` on 13 machines with TLS: power loss of a worker, a coordinator, all workers and all coordinators; a partition; a pause | No wrong model among 150, and no lost write among 230. **It failed on one unexpected error** |
+
+The local launcher assumed that ephemeral ports start at 32768, and on these machines they are 16384 to 32767. It now reads the range (d6cb44b3).
+
+The error of 14010 was the server's refusal of a query string with more than the documented 1,000,000 tokens, which the checker itself had sent. The checker should
+split such a statement, and does not yet. That run's tables were too small for the test of clustering.
+
+**Unexplained.** `LogDamageTest.damagedLogCannotOutvoteTheOnlyIntactCopy` failed once, with a truncated log and no synced index, while two test suites ran on one
+machine: the damaged coordinator became a voter. By reading `Admission`, that needs an answer from the stopped leader's address. `CatalogCluster` does not reserve
+its ports, so another test's new coordinator may have given one. That is not confirmed, since those tests keep no log.
