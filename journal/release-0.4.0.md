@@ -99,9 +99,9 @@ A search in that position still costs what the changed chunks cost, and not what
 
 The local launcher assumed that ephemeral ports start at 32768, and on these machines they are 16384 to 32767. It now reads the range (d6cb44b3).
 
-The error of 14010 was the server's refusal of a query string with more than the documented 1,000,000 tokens, which the checker itself had sent. The checker should
-split such a statement, and does not yet. That run's tables were too small for the test of clustering.
+The error of 14010 was the server's refusal of a query string with more than the documented 1,000,000 tokens, which the checker itself had sent. It now sends
+that many rows with `COPY`; the run was not repeated. Its tables were too small for the test of clustering.
 
 **Unexplained.** `LogDamageTest.damagedLogCannotOutvoteTheOnlyIntactCopy` failed once, with a truncated log and no synced index, while two test suites ran on one
 machine: the damaged coordinator became a voter. By reading `Admission`, that needs an answer from the stopped leader's address. `CatalogCluster` does not reserve
-its ports, so another test's new coordinator may have given one. That is not confirmed, since those tests keep no log.
+its ports, so another test's new coordinator may have given one. That is not confirmed, since those tests keep no log. Three repetitions passed.

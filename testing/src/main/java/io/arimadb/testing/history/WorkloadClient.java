@@ -19,6 +19,9 @@ import java.util.random.RandomGenerator;
 
 /** Sends single operations and records them. Not thread-safe. */
 final class WorkloadClient implements AutoCloseable {
+    /** Keeps an INSERT within the limits of a query string (docs/sql.md). More rows are sent with COPY. */
+    private static final int MAX_INSERT_ROW_COUNT = 50_000;
+
     /** Shorter than most faults, so that some outcomes stay unknown and the clients remain active during faults. */
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -242,7 +245,7 @@ final class WorkloadClient implements AutoCloseable {
                     .collect(joining(" OR ", "DELETE FROM " + table + " WHERE ", "")));
         }
         Rows rows = Rows.applyChanges(List.of(change));
-        if (random.nextBoolean()) {
+        if (random.nextBoolean() && rows.getCount() <= MAX_INSERT_ROW_COUNT) {
             session.insertRows(table, rows);
         } else {
             session.copyRows(table, rows);
