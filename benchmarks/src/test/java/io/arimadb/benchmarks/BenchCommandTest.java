@@ -62,7 +62,7 @@ class BenchCommandTest {
 
     @Test
     void peerFindsNoBetterModel() throws IOException {
-        assumeTrue(Programs.canRun("Rscript", "--version"));
+        assumeTrue(Programs.isInstalled("Rscript", "--version"));
         assertThat(runBenchmark("peer --rows 2e4 --workers 1 --runs 1")).contains("R (3,1,2)", "R, fit calls only");
     }
 

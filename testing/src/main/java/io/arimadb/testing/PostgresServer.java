@@ -58,7 +58,8 @@ public final class PostgresServer {
     }
 
     public static boolean isInstalled() {
-        return findProgramDirectory().isPresent() && (!IS_ROOT || Programs.canRun("runuser", "-u", USER, "true"));
+        return Programs.checkInstalled(findProgramDirectory().isPresent(), "PostgreSQL 15")
+                && (!IS_ROOT || Programs.isInstalled("runuser", "-u", USER, "true"));
     }
 
     /** Returns the server that all tests of this JVM share. It stops when the JVM exits. */

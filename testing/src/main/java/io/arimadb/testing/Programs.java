@@ -14,6 +14,7 @@ import java.util.Map;
 /** Runs client programs, such as psql. */
 public final class Programs {
     private static final Duration TIMEOUT = Duration.ofMinutes(12);
+    private static final String REQUIRE_PROGRAMS = "ARIMADB_REQUIRE_PROGRAMS";
 
     /** The outcome of a program. */
     public record Result(int exitCode, String stdout, String stderr) {
@@ -26,8 +27,23 @@ public final class Programs {
 
     private Programs() {}
 
-    /** Returns whether {@code command} exists and succeeds; for assumptions about installed software. */
-    public static boolean canRun(String... command) {
+    /** Returns whether a test's {@code command} can run; see {@link #checkInstalled}. */
+    public static boolean isInstalled(String... command) {
+        return checkInstalled(canRun(command), String.join(" ", command));
+    }
+
+    /** Returns {@code isInstalled}, for an assumption. Throws instead of returning false if no test may be skipped. */
+    public static boolean checkInstalled(boolean isInstalled, String name) {
+        Verify.verify(
+                isInstalled || System.getenv(REQUIRE_PROGRAMS) == null,
+                "%s is not installed, but %s is set",
+                name,
+                REQUIRE_PROGRAMS);
+        return isInstalled;
+    }
+
+    /** Returns whether {@code command} exists and succeeds. */
+    static boolean canRun(String... command) {
         try {
             return run(Map.of(), List.of(command)).exitCode() == 0;
         } catch (UncheckedIOException e) {

@@ -11,8 +11,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.arimadb.testing.Programs;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -89,7 +88,7 @@ class CoordinatorFaultTest {
 
     @Test
     void leaderRecoversFromFailedLogWrites() throws Exception {
-        assumeTrue(Files.isExecutable(Path.of("/usr/bin/prlimit")));
+        assumeTrue(Programs.isInstalled("/usr/bin/prlimit", "--version"));
         int leaderId = waitForLeader();
 
         limitFileSize(leaderId, "10");
@@ -103,7 +102,7 @@ class CoordinatorFaultTest {
 
     @Test
     void majorityElectsLeaderOnceItsDisksAreWritableAgain() throws Exception {
-        assumeTrue(Files.isExecutable(Path.of("/usr/bin/prlimit")));
+        assumeTrue(Programs.isInstalled("/usr/bin/prlimit", "--version"));
         cluster.startStoppedNodes();
         generateTable(0, "before_election");
         int leaderId = waitForLeader();

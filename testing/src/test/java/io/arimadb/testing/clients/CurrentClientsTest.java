@@ -67,7 +67,7 @@ class CurrentClientsTest {
 
     @Test
     void answersTheCatalogQueriesOfGraphicalClients() throws IOException {
-        assumeTrue(Programs.canRun("psql", "--version"), "psql is not installed");
+        assumeTrue(Programs.isInstalled("psql", "--version"), "psql is not installed");
 
         assertThat(runPsql("psql", clientEnvironment, readResource("graphical_clients.sql")))
                 .contains(
@@ -123,7 +123,9 @@ class CurrentClientsTest {
 
     private static String getProgram(String environmentName, String programName) {
         Path program = ENVIRONMENTS.resolve(environmentName, "bin", programName);
-        assumeTrue(Files.isExecutable(program), program + " is missing; .ci/run installs it with micromamba");
+        assumeTrue(
+                Programs.checkInstalled(Files.isExecutable(program), program.toString()),
+                program + " is missing; .ci/run installs it with micromamba");
         return program.toString();
     }
 

@@ -30,7 +30,7 @@ class LibpqWriteTest {
 
     @BeforeAll
     static void startCluster() {
-        assumeTrue(Programs.canRun("psql", "--version"));
+        assumeTrue(Programs.isInstalled("psql", "--version"));
         environment = ProcessCluster.getShared().getClientEnvironment();
     }
 
@@ -67,7 +67,7 @@ class LibpqWriteTest {
 
     @Test
     void writesThroughPsycopg2() throws IOException {
-        assumeTrue(Programs.canRun(PYTHON, "-c", "import psycopg2"));
+        assumeTrue(Programs.isInstalled(PYTHON, "-c", "import psycopg2"));
 
         assertThat(Programs.run(environment, List.of(PYTHON, "-c", readResource("psycopg2_writes.py")))
                         .checkSuccess())

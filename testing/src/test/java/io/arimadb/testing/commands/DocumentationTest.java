@@ -45,7 +45,7 @@ class DocumentationTest {
     @ParameterizedTest
     @MethodSource("findExamples")
     void examplesRunWithoutError(Path page, String script, @TempDir Path directory) throws IOException {
-        assumeTrue(Programs.canRun("psql", "--version"), "psql is not installed");
+        assumeTrue(Programs.isInstalled("psql", "--version"), "psql is not installed");
         Path file = Files.writeString(directory.resolve("examples.sql"), script);
         try (ProcessCluster cluster = ProcessCluster.start(1, 3)) {
             Programs.Result result = Programs.run(

@@ -120,7 +120,7 @@ class FitCommandTest {
         assertThat(steps.getLast().get("time").getAsString()).isEqualTo("2024-04-10 23:00:00+00");
         assertThat(steps.getLast().get("forecast").getAsDouble()).isCloseTo(100, within(0.5));
 
-        assumeTrue(Programs.canRun("fc-match"), "the chart needs fonts");
+        assumeTrue(Programs.isInstalled("fc-match"), "the chart needs fonts");
         Path chart = directory.resolve("chart.png");
         runCommand(command + " --plot", chart).checkSuccess();
         BufferedImage image = ImageIO.read(chart.toFile());

@@ -26,7 +26,7 @@ class RealSeriesTest {
 
     @BeforeAll
     static void requirePsql() {
-        assumeTrue(Programs.canRun("psql", "--version"), "psql is not installed");
+        assumeTrue(Programs.isInstalled("psql", "--version"), "psql is not installed");
     }
 
     @Test

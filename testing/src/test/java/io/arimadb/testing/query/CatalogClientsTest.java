@@ -62,7 +62,7 @@ class CatalogClientsTest {
             \\df madlib.*;      madlib|arima_train
             """)
     void answersPsqlCommands(String command, String expectedText) {
-        assumeTrue(Programs.canRun("psql", "--version"));
+        assumeTrue(Programs.isInstalled("psql", "--version"));
         String output = Programs.run(cluster.getClientEnvironment(), List.of("psql", "-XA", "-c", command))
                 .checkSuccess();
         assertThat(output).contains(expectedText);
@@ -107,7 +107,7 @@ class CatalogClientsTest {
 
     @Test
     void roundTripsAPandasDataFrame() throws IOException {
-        assumeTrue(Programs.canRun(PYTHON, "-c", "import pandas, psycopg2, sqlalchemy"));
+        assumeTrue(Programs.isInstalled(PYTHON, "-c", "import pandas, psycopg2, sqlalchemy"));
         String script = Resources.toString(Resources.getResource(CatalogClientsTest.class, "pandas_client.py"), UTF_8);
         assertThat(Programs.run(cluster.getClientEnvironment(), List.of(PYTHON, "-c", script))
                         .checkSuccess())
