@@ -19,6 +19,7 @@ import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.coordinator.table.ReplicatedTables;
 import io.arimadb.coordinator.table.TableService;
+import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
@@ -49,6 +50,7 @@ public final class Coordinator implements AutoCloseable {
             closeActions.push(channels::close);
             catalog = RaftCatalog.start(config);
             closeActions.push(catalog::close);
+            channels.setClusterId(catalog::getClusterId);
             List<BindableService> services = new ArrayList<>();
             WorkerDirectory workerDirectory = new WorkerDirectory(channels);
             membership = new HeartbeatMembership(catalog);
@@ -66,7 +68,8 @@ public final class Coordinator implements AutoCloseable {
             fits = new CatalogFitService(
                     catalog,
                     workerDirectory.getScheduler(),
-                    id -> channels.getChannel(config.getRpcAddresses().get(id)),
+                    id -> NodeIdCheck.attachCoordinatorId(
+                            channels.getChannel(config.getRpcAddresses().get(id)), id),
                     epoch -> new SeriesProvider(
                             chunkCluster,
                             getMaintenance().getPlans(),
@@ -78,13 +81,14 @@ public final class Coordinator implements AutoCloseable {
             services.add(fits.getRpcService());
             closeActions.push(EstimatorWarmUp.schedule(catalog)::close);
 
-            closeActions.push(
-                    RpcServer.start(
-                            config.bindHost(),
-                            config.rpcPort(),
-                            config.tls(),
-                            services,
-                            membershipService.getMethodExecutors())::close);
+            closeActions.push(RpcServer.start(
+                    config.bindHost(),
+                    config.rpcPort(),
+                    config.tls(),
+                    NodeIdCheck.createForCoordinator(
+                                    config.coordinatorId(), catalog::getClusterId, config.getRpcAddresses())
+                            .interceptServices(services),
+                    membershipService.getMethodExecutors())::close);
         } catch (RuntimeException e) {
             close();
             throw e;

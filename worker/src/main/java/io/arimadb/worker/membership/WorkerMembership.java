@@ -72,6 +72,7 @@ public final class WorkerMembership implements AutoCloseable {
         this.directory = directory;
         this.segmentUsage = segmentUsage;
         this.lostBlockCount = lostBlockCount;
+        channels.setClusterId(() -> identityFile.getIdentity().getClusterId());
     }
 
     /** Starts registration and heartbeats in the background. Both are retried until {@link #close}. */
@@ -100,6 +101,11 @@ public final class WorkerMembership implements AutoCloseable {
     /** Returns this worker's id, or 0 before the first registration of its data directory. */
     public int getWorkerId() {
         return identityFile.getIdentity().getWorkerId();
+    }
+
+    /** Returns an empty string before the first registration of its data directory. */
+    public String getClusterId() {
+        return identityFile.getIdentity().getClusterId();
     }
 
     public String getDiskId() {

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Calls to the other coordinators. Replies are handled on network threads, so busy virtual threads cannot delay them. */
@@ -30,9 +32,13 @@ final class PeerClient implements AutoCloseable {
         channels = new RpcChannels(config.tls());
     }
 
+    void setClusterId(Supplier<String> clusterId) {
+        channels.setClusterId(clusterId);
+    }
+
     RaftServiceGrpc.RaftServiceFutureStub createStub(int coordinatorId, Duration timeout) {
-        return RaftServiceGrpc.newFutureStub(
-                        channels.getChannel(config.peers().get(coordinatorId).raftAddress()))
+        return RaftServiceGrpc.newFutureStub(NodeIdCheck.attachCoordinatorId(
+                        channels.getChannel(config.peers().get(coordinatorId).raftAddress()), coordinatorId))
                 .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(timeout);
     }

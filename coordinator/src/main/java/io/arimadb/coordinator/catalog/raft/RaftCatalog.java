@@ -96,6 +96,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return joined.isDone() && getLeaderId().isPresent();
     }
 
+    /** Returns the cluster of this data directory, or an empty string while it has none. It does not block. */
+    public String getClusterId() {
+        return node.getClusterId();
+    }
+
     /** Describes a stalled disk or a rolled-back catalog on this coordinator. It does not block. */
     public Optional<String> findFault() {
         return node.findFailure().or(node::findStall);

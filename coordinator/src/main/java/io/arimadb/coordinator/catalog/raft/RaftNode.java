@@ -11,6 +11,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -97,6 +98,7 @@ final class RaftNode implements AutoCloseable {
         MessageFile.createDirectories(directory);
         files = new CatalogFiles(directory.toRealPath());
         history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
+        peers.setClusterId(history::getClusterId);
         rollbackGuard =
                 new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
         admission = new Admission(history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry);
@@ -108,7 +110,13 @@ final class RaftNode implements AutoCloseable {
                     config.bindHost(),
                     config.raftPort(),
                     config.tls(),
-                    List.of(new RaftEndpoint(this, history, admission)),
+                    NodeIdCheck.createForCoordinator(
+                                    config.coordinatorId(),
+                                    history::getClusterId,
+                                    config.peers().stream()
+                                            .map(CoordinatorConfig.Peer::raftAddress)
+                                            .toList())
+                            .interceptServices(List.of(new RaftEndpoint(this, history, admission))),
                     handlerThreads);
         } catch (RuntimeException e) {
             stallGuard.close();
@@ -167,6 +175,10 @@ final class RaftNode implements AutoCloseable {
 
     RaftServer.Division getDivision() {
         return findDivision().orElseThrow(this::createStoppedFailure);
+    }
+
+    String getClusterId() {
+        return history.getClusterId();
     }
 
     RollbackGuard getRollbackGuard() {
