@@ -152,7 +152,7 @@ public final class RankCommand implements Callable<Integer> {
         for (Order order : orders) {
             try {
                 FittedModel model = estimator.fitOrder(series, order, FitListener.NONE);
-                fits.add(new Fit(model, commonRows.computeSumsOfSquares(model, series)));
+                fits.add(new Fit(model, commonRows.computeSumsOfSquares(model, series, 0)));
             } catch (ArimadbException e) {
                 System.out.printf("Not ranked: %s on %d rows: %s%n", order, values.length, e.getMessage());
             }

@@ -86,7 +86,10 @@ final class SequentialSearch {
             SequentialSeries series =
                     seriesByKey.computeIfAbsent(request.series().resolveFor(order), key -> createSeries(column, key));
             FittedModel model = series.fitOrder(order);
-            RankScores scores = RankScores.compute(model, commonRows.computeSumsOfSquares(model, series.getChunks()));
+            RankScores scores = RankScores.compute(
+                    model,
+                    commonRows.computeSumsOfSquares(
+                            model, series.getChunks(), series.getPlan().getDrawnRowCount()));
             return new Outcome(
                     order,
                     new FitResult(model, scores, FittedRows.of(series.getPlan(), null), null, null, 1, 0),

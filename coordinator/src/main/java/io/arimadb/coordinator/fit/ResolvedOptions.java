@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.model.Order;
+import io.arimadb.model.readings.GapSampler;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;
@@ -15,17 +16,17 @@ import java.util.List;
  */
 final class ResolvedOptions {
     private final Search search;
-    /** Empty unless a release before 0.3.0 submitted the search. */
+    /** The complete fits of a release that may have had other rows or drawn other values. */
     private final List<StoredFit> completeLegacyFits;
 
     ResolvedOptions(Search search) {
         this.search = search;
-        completeLegacyFits = search.definition().getResolvedOnGapCount() > 0
-                ? List.of()
-                : search.outcomesByFitId().values().stream()
-                        .filter(outcome -> outcome.getErrorCode().isEmpty())
-                        .map(StoredFits::parseOutcome)
-                        .toList();
+        boolean isResolved = search.definition().getResolvedOnGapCount() > 0;
+        completeLegacyFits = search.outcomesByFitId().values().stream()
+                .filter(outcome -> outcome.getErrorCode().isEmpty())
+                .map(StoredFits::parseOutcome)
+                .filter(fit -> !isResolved || fit.getDrawVersion() != GapSampler.VERSION)
+                .toList();
     }
 
     OnGap getOnGap(long fitId) {
@@ -43,7 +44,7 @@ final class ResolvedOptions {
         return completeLegacyFits.stream().allMatch(StoredFit::hasGrid) ? OnGap.BRIDGE : OnGap.IGNORE;
     }
 
-    /** Throws if an earlier release, which may have inferred another time grid, fitted other rows than {@code fit}. */
+    /** Throws if an earlier release, which may have inferred another time grid, fitted other rows or values than {@code fit}. */
     void checkSameRows(StoredFit fit) {
         boolean fillsGaps = OnGap.valueOf(fit.getOnGap()) != OnGap.IGNORE;
         for (StoredFit earlier : completeLegacyFits) {
@@ -59,6 +60,15 @@ final class ResolvedOptions {
                                         earlier.getGapCount(),
                                         fit.getRowCount(),
                                         fit.getGapCount()));
+            }
+            if (earlier.getOnGap().equals(OnGap.DRAW.name())
+                    && earlier.getGapCount() > 0
+                    && earlier.getDrawVersion() != fit.getDrawVersion()) {
+                throw new ArimadbException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        ("search_id %d began before an upgrade, and this release draws other values for its %d gaps;"
+                                        + " submit the search again")
+                                .formatted(search.id(), earlier.getGapCount()));
             }
         }
     }

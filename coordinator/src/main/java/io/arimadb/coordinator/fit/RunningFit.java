@@ -73,7 +73,10 @@ final class RunningFit implements FitListener {
             Forecaster.EndState endState = Forecaster.computeEndState(model, series);
             FitResult result = new FitResult(
                     model,
-                    RankScores.compute(model, commonRows.computeSumsOfSquares(model, series)),
+                    RankScores.compute(
+                            model,
+                            commonRows.computeSumsOfSquares(
+                                    model, series, series.getPlan().getDrawnRowCount())),
                     FittedRows.of(series.getPlan(), ScheduleInference.inferSchedule(series)),
                     endState.filteredState(),
                     endState.recentVariance(),

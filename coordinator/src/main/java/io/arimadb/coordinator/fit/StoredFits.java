@@ -10,6 +10,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.FilteredState;
 import io.arimadb.model.rank.RankScores;
+import io.arimadb.model.readings.GapSampler;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.chunk.GridMessages;
@@ -37,6 +38,7 @@ final class StoredFits {
                 .addAllLastResiduals(Doubles.asList(model.lastResiduals()))
                 .putAllRankScores(result.rankScores().scoresByStartRow())
                 .setGapCount(rows.gapCount())
+                .setDrawVersion(GapSampler.VERSION)
                 .setChunkCount(result.chunkCount())
                 .setBytesRedistributed(result.bytesRedistributed())
                 .setLastKey(rows.lastKey())

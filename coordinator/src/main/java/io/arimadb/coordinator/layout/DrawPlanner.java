@@ -83,7 +83,7 @@ final class DrawPlanner {
         GapSampler sampler = new GapSampler(grid, fill);
         int radius = sampler.getEdgeReadingCount();
         List<BreakShift> shifts = BreakShift.accumulateShifts(
-                mapConcurrently(findBreakEnds(), fill.getBreakLength(), this::measureBreak), grid, fill);
+                mapConcurrently(findBreakEnds(), BreakShift.Break.getSideLength(fill), this::measureBreak), grid, fill);
         List<Readings> edges = mapConcurrently(
                 groupBoundaries(sampler, radius), 2 * radius, group -> drawEdges(sampler, group, shifts));
         List<ImmutableDoubleArray.Builder> edgeValues =
@@ -140,13 +140,14 @@ final class DrawPlanner {
     }
 
     private BreakShift.Break measureBreak(long endIndex) {
-        Range range = createRange(endIndex - fill.getBreakLength(), endIndex + fill.getBreakLength());
+        int sideLength = BreakShift.Break.getSideLength(fill);
+        Range range = createRange(endIndex - sideLength, endIndex + sideLength);
         int relativeIndex = toRelativeIndex(endIndex, range);
         return (BreakShift.Break) memory.getSharedCache()
                 .getValue(
                         createCacheKey(range, relativeIndex),
-                        estimateKeyBytes(range) + estimateShiftBytes(),
-                        () -> BreakShift.measureBreak(readRange(range), relativeIndex, grid, fill));
+                        estimateKeyBytes(range) + BreakShift.Break.estimateBytes(fill),
+                        () -> new BreakShift.Break(readRange(range), relativeIndex, grid, fill));
     }
 
     private boolean endsSection(GapSampler sampler, int part) {

@@ -39,19 +39,26 @@ public final class CommonRows {
     /**
      * Returns the sum of the squared residuals of {@code model} from each possible start row to the end of
      * {@code series}. Reads only the rows before the last start row.
+     *
+     * @param drawnRowCount the rows of {@code series} that {@code model} has discounted. Each sum is discounted likewise, by
+     *     a share that does not depend on the order
      */
-    public SortedMap<Integer, Double> computeSumsOfSquares(FittedModel model, ChunkedSeries series) {
+    public SortedMap<Integer, Double> computeSumsOfSquares(
+            FittedModel model, ChunkedSeries series, long drawnRowCount) {
         NavigableSet<Integer> possibleStarts = startRowIndexes.headSet(Ints.saturatedCast(model.rowCount()), false);
         int row = model.order().getConditioningRowCount();
         int headLength = possibleStarts.last();
         double[] residuals = headLength == row ? new double[0] : computeFirstResiduals(model, series, headLength);
         ImmutableSortedMap.Builder<Integer, Double> sums = ImmutableSortedMap.naturalOrder();
+        double totalSum = model.sumOfSquares() + model.getResidualVariance() * (double) drawnRowCount;
         double headSum = 0;
         for (int start : possibleStarts.tailSet(row)) {
             for (; row < start; row++) {
                 headSum += residuals[row] * residuals[row];
             }
-            sums.put(start, Math.max(model.sumOfSquares() - headSum, MIN_REMAINING_SHARE * model.sumOfSquares()));
+            double readingShare =
+                    (double) (model.rowCount() - start) / (double) (model.rowCount() - start + drawnRowCount);
+            sums.put(start, readingShare * Math.max(totalSum - headSum, MIN_REMAINING_SHARE * totalSum));
         }
         return sums.buildOrThrow();
     }

@@ -1,16 +1,11 @@
 package io.arimadb.model.readings;
 
 import com.google.common.collect.Lists;
-import com.google.common.math.PairedStatsAccumulator;
-import com.google.common.math.Stats;
-import com.google.common.math.StatsAccumulator;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * A line, with a level for each phase of the season, that is added to the readings before a <em>break</em>: a gap that gets
@@ -22,21 +17,29 @@ import java.util.stream.Stream;
  * @param slope its change in each step of the grid
  */
 public record BreakShift(long lastKey, List<Double> levels, double slope) {
-    /** A difference between the two sides' means below 10 standard deviations could be that of a stationary series. */
-    private static final double MIN_SQUARED_JUMP = 100;
+    /** One break, between the readings at {@code lastKey} and {@code nextKey}, with its sides as they are stored. */
+    public static final class Break {
+        private final long lastKey;
+        private final long nextKey;
+        private final BreakSide before;
+        private final BreakSide after;
 
-    private static final int MIN_DEGREES_OF_FREEDOM = 6;
+        /** @param readings reaching {@link #getSideLength} readings past {@code endIndex} on each side, or to the end of the series */
+        public Break(Readings readings, int endIndex, TimeGrid grid, GapFill fill) {
+            lastKey = readings.keys()[endIndex - 1];
+            nextKey = readings.keys()[endIndex];
+            before = BreakSide.describe(readings, endIndex - 1, -1, grid, fill);
+            after = BreakSide.describe(readings, endIndex, 1, grid, fill);
+        }
 
-    /** One break, with the shift that joins its two sides as they are stored. */
-    public record Break(BreakShift shift, long nextKey) {}
+        public static int getSideLength(GapFill fill) {
+            return BreakSide.getWideCount(fill);
+        }
 
-    /**
-     * The readings on one side of a break.
-     *
-     * @param levels for each phase, the readings' distances from the break (x) and their values (y)
-     * @param slopes the change in each step, measured between readings of one phase
-     */
-    private record Side(List<PairedStatsAccumulator> levels, StatsAccumulator slopes) {}
+        public static long estimateBytes(GapFill fill) {
+            return 512 + 4L * Double.BYTES * fill.getPeriod();
+        }
+    }
 
     /** Returns the index of each reading that ends a break. */
     public static List<Integer> findBreakEnds(KeyRuns keys, TimeGrid grid, GapFill fill) {
@@ -49,73 +52,35 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         return endIndexes;
     }
 
-    /**
-     * Measures the break before the reading at {@code endIndex}.
-     *
-     * @param readings reaching {@link GapFill#getBreakLength} readings past the break on each side, or to the end of the series
-     */
-    public static Break measureBreak(Readings readings, int endIndex, TimeGrid grid, GapFill fill) {
-        Side before = describeSide(readings, endIndex - 1, -1, grid, fill);
-        Side after = describeSide(readings, endIndex, 1, grid, fill);
-        long lastKey = readings.keys()[endIndex - 1];
-        long nextKey = readings.keys()[endIndex];
-        List<Stats> slopes = List.of(before.slopes.snapshot(), after.slopes.snapshot());
-        double slopeJump = before.slopes.count() == 0 || after.slopes.count() == 0
-                ? 0
-                : after.slopes.mean() - before.slopes.mean();
-        double slope = slopeJump * slopeJump > MIN_SQUARED_JUMP * poolVariances(slopes) ? slopeJump : 0;
-        double trend = slope != 0
-                ? after.slopes.mean()
-                : (before.slopes.sum() + after.slopes.sum())
-                        / Math.max(1.0, before.slopes.count() + after.slopes.count());
-
-        int stepCount = countSteps(lastKey, nextKey, grid, fill);
-        double[] levels = new double[fill.getPeriod()];
-        Arrays.fill(levels, Double.NaN);
-        StatsAccumulator jumps = new StatsAccumulator();
-        StatsAccumulator mismatches = new StatsAccumulator();
-        for (int phase = 0; phase < levels.length; phase++) {
-            PairedStatsAccumulator first = before.levels.get(phase);
-            PairedStatsAccumulator second = after.levels.get(phase);
-            if (first.count() > 0 && second.count() > 0) {
-                double jump = second.yStats().mean() - first.yStats().mean();
-                double distance =
-                        first.xStats().mean() + stepCount + second.xStats().mean();
-                jumps.add(jump);
-                levels[phase] = jump - trend * distance + slope * first.xStats().mean();
-                mismatches.add(levels[phase]);
-            }
-        }
-        double variance = poolVariances(Stream.concat(before.levels.stream(), after.levels.stream())
-                .map(PairedStatsAccumulator::yStats)
-                .toList());
-        if (jumps.count() == 0) {
-            return new Break(new BreakShift(lastKey, Doubles.asList(new double[levels.length]), 0), nextKey);
-        }
-        boolean changesSeason = fill.seasons().isDifferenced();
-        boolean changesLevel = slope != 0 || jumps.mean() * jumps.mean() > MIN_SQUARED_JUMP * variance;
-        double meanLevel = changesLevel || changesSeason ? mismatches.mean() : 0;
-        Arrays.setAll(levels, phase -> changesSeason && Double.isFinite(levels[phase]) ? levels[phase] : meanLevel);
-        return new Break(new BreakShift(lastKey, Doubles.asList(levels), slope), nextKey);
-    }
-
     /** Returns the total shift before each of a series' {@code breaks}, ascending, up to the last that is not zero. */
     public static List<BreakShift> accumulateShifts(List<Break> breaks, TimeGrid grid, GapFill fill) {
         List<BreakShift> shifts = new ArrayList<>();
-        for (Break next : breaks.reversed()) {
-            BreakShift own = next.shift;
-            if (!shifts.isEmpty()) {
-                BreakShift later = shifts.getLast();
-                double rise = later.getRise(grid.getIndex(next.nextKey), grid)
-                        - later.slope * countSteps(own.lastKey, next.nextKey, grid, fill);
-                double[] levels = new double[own.levels.size()];
-                Arrays.setAll(levels, phase -> own.levels.get(phase) + later.levels.get(phase) + rise);
-                shifts.add(new BreakShift(own.lastKey, Doubles.asList(levels), own.slope + later.slope));
-            } else if (own.slope != 0 || own.levels.stream().anyMatch(level -> level != 0)) {
-                shifts.add(own);
+        for (int end = breaks.size(), start; end > 0; end = start) {
+            start = end - 1;
+            while (start > 0 && !breaks.get(start).before.isLong()) {
+                start--;
             }
+            addOutageShifts(breaks.subList(start, end), grid, fill, shifts);
         }
-        return List.copyOf(shifts.reversed());
+        return shifts.stream().dropWhile(BreakShift::isZero).toList().reversed();
+    }
+
+    /** Appends one shift for each break of {@code outage} to {@code shifts}, which descend in time. */
+    private static void addOutageShifts(List<Break> outage, TimeGrid grid, GapFill fill, List<BreakShift> shifts) {
+        BreakJoin join = BreakJoin.create(outage.getFirst().before, outage.getLast().after, fill);
+        BreakShift later = shifts.isEmpty() ? null : shifts.getLast();
+        long endIndex = grid.getIndex(outage.getLast().nextKey);
+        long omittedCount = 0;
+        for (Break next : outage.reversed()) {
+            long missingCount = grid.countMissing(next.lastKey, next.nextKey);
+            omittedCount += missingCount - fill.getLength(missingCount);
+            long stepCount = endIndex - grid.getIndex(next.lastKey) - omittedCount;
+            BreakShift own = join.computeShift(next.before, next.lastKey, stepCount);
+            shifts.add(
+                    later == null
+                            ? own
+                            : own.addShift(later, later.getRise(endIndex, grid) - later.slope * (double) stepCount));
+        }
     }
 
     /** Returns those of the ascending {@code shifts} that apply to a reading from {@code firstKey} to {@code lastKey}. */
@@ -129,7 +94,7 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
 
     static List<BreakShift> findAll(Readings series, TimeGrid grid, GapFill fill) {
         List<Break> breaks = findBreakEnds(KeyRuns.of(series), grid, fill).stream()
-                .map(endIndex -> measureBreak(series, endIndex, grid, fill))
+                .map(endIndex -> new Break(series, endIndex, grid, fill))
                 .toList();
         return accumulateShifts(breaks, grid, fill);
     }
@@ -150,53 +115,14 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         return slope == 0 ? 0 : slope * (double) (index - grid.getIndex(lastKey));
     }
 
-    private static int countSteps(long key, long nextKey, TimeGrid grid, GapFill fill) {
-        return (int) fill.getLength(grid.countMissing(key, nextKey)) + 1;
+    private boolean isZero() {
+        return slope == 0 && levels.stream().allMatch(level -> level == 0);
     }
 
-    /** Returns infinity if the samples are too small to show a jump. */
-    private static double poolVariances(List<Stats> samples) {
-        double sumOfSquares = 0;
-        long degreesOfFreedom = 0;
-        for (Stats sample : samples) {
-            if (sample.count() > 0) {
-                sumOfSquares += sample.populationVariance() * (double) sample.count();
-                degreesOfFreedom += sample.count() - 1;
-            }
-        }
-        return degreesOfFreedom < MIN_DEGREES_OF_FREEDOM
-                ? Double.POSITIVE_INFINITY
-                : sumOfSquares / (double) degreesOfFreedom;
-    }
-
-    /** Reads from {@code nearestIndex} in {@code direction}, up to the next break. */
-    private static Side describeSide(Readings readings, int nearestIndex, int direction, TimeGrid grid, GapFill fill) {
-        long[] keys = readings.keys();
-        Side side = new Side(
-                Stream.generate(PairedStatsAccumulator::new)
-                        .limit(fill.getPeriod())
-                        .toList(),
-                new StatsAccumulator());
-        int[] previousReadings = new int[fill.getPeriod()];
-        for (int i = nearestIndex;
-                i >= 0 && i < readings.count() && Math.abs(i - nearestIndex) < fill.getBreakLength();
-                i += direction) {
-            int earlier = Math.min(i, i - direction);
-            if (i != nearestIndex && fill.isBreak(grid.countMissing(keys[earlier], keys[earlier + 1]))) {
-                break;
-            }
-            long index = grid.getIndex(keys[i]);
-            int phase = Math.floorMod(index, fill.getPeriod());
-            if (side.levels.get(phase).count() > 0) {
-                long stepCount = index - grid.getIndex(keys[previousReadings[phase]]);
-                double slope = (readings.values()[i] - readings.values()[previousReadings[phase]]) / (double) stepCount;
-                LongStream.range(0, Math.abs(stepCount) / fill.getPeriod()).forEach(_ -> side.slopes.add(slope));
-            }
-            side.levels
-                    .get(phase)
-                    .add((double) Math.abs(index - grid.getIndex(keys[nearestIndex])), readings.values()[i]);
-            previousReadings[phase] = i;
-        }
-        return side;
+    /** {@code rise} is the change of {@code later} from its own last reading to that of this shift. */
+    private BreakShift addShift(BreakShift later, double rise) {
+        double[] sums = new double[levels.size()];
+        Arrays.setAll(sums, phase -> levels.get(phase) + later.levels.get(phase) + rise);
+        return new BreakShift(lastKey, Doubles.asList(sums), slope + later.slope);
     }
 }

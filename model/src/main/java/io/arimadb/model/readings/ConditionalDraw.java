@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
@@ -33,7 +32,6 @@ final class ConditionalDraw {
     /** The scale, the center and the differencing only condition the arithmetic, so a sample decides them. A prime avoids periods. */
     private static final int SAMPLE_COUNT = 127;
 
-    private static final int MAX_SHAPE_SEASON_COUNT = 4;
     private static final int MAX_ITERATION_COUNT = 80;
 
     /** The first lags span a shorter gap, and the longest is a day of five-minute readings. */
@@ -46,6 +44,7 @@ final class ConditionalDraw {
     /** The first {@link #rowCount} elements are the current rows, scaled and centered. */
     private double[] values = {};
 
+    private double[] lines = {};
     private double[] differences = {};
     private double[] buffer = {};
     private int rowCount;
@@ -57,8 +56,8 @@ final class ConditionalDraw {
     }
 
     /**
-     * Returns a value for each missing row. The straight lines remain if the readings are too few for a model, or if a draw
-     * overflows. Each side of a level shift gets its own model, and a gap at the shift continues the side that varies less.
+     * Returns a value for each missing row. The straight lines remain if the readings are too few for a model, and the
+     * {@link GapBaseline} where a draw strays. Each side of a level shift gets its own model, and a gap at the shift continues the side that varies less.
      *
      * @param marginRowCount the number of first rows that the caller discards
      * @param lags the lags of the model, ascending from 0, of which a short range uses the first
@@ -84,9 +83,17 @@ final class ConditionalDraw {
         transformValues(sample, sample.length, scale, 0);
         double center = computeMean(sample);
         transformValues(values, rowCount, scale, center);
-        drawRows(marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
+        System.arraycopy(values, 0, lines, 0, rowCount);
+        GapBaseline baseline = new GapBaseline(values, lines, rowCount, rows.missingRows(), period);
+        int[] drawnIndexes = baseline.selectDrawnIndexes(rows.missingRows());
+        missingRows =
+                Arrays.stream(drawnIndexes).map(i -> rows.missingRows()[i]).toArray();
+        seeds = Arrays.stream(drawnIndexes).mapToLong(i -> rows.seeds()[i]).toArray();
+        if (missingRows.length > 0) {
+            drawRows(baseline, marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
+        }
         for (int i = 0; i < drawn.length; i++) {
-            double value = (values[missingRows[i]] + center) / scale;
+            double value = (values[rows.missingRows()[i]] + center) / scale;
             drawn[i] = Double.isFinite(value) ? value : drawn[i];
         }
         return drawn;
@@ -95,10 +102,10 @@ final class ConditionalDraw {
     /** A line at either end leads to the other side of a level shift, so the nearest reading replaces it. */
     private void loadRows(GappedRows rows) {
         rowCount = rows.rowCount();
-        missingRows = rows.missingRows().clone();
-        seeds = rows.seeds().clone();
+        missingRows = rows.missingRows();
         if (values.length < rowCount) {
             values = new double[rowCount];
+            lines = new double[rowCount];
             differences = new double[rowCount];
             buffer = new double[rowCount];
         }
@@ -144,36 +151,7 @@ final class ConditionalDraw {
         return Arrays.copyOf(lags, count);
     }
 
-    /**
-     * Bends each line as the readings of a nearby season bend. If gaps recur regularly, so do the errors of straight lines,
-     * and the autoregression would reproduce them.
-     */
-    private void addSeasonalShape() {
-        BitSet isReading = new BitSet();
-        isReading.set(0, rowCount);
-        Arrays.stream(missingRows).forEach(isReading::clear);
-        for (int row : missingRows) {
-            int before = isReading.previousSetBit(row);
-            int after = isReading.nextSetBit(row);
-            if (before < 0 || after < 0) {
-                continue;
-            }
-            for (int attempt = 2; attempt <= 2 * MAX_SHAPE_SEASON_COUNT + 1; attempt++) {
-                int shift = attempt / 2 * (attempt % 2 == 0 ? -period : period);
-                if (before + shift >= 0
-                        && isReading.get(before + shift)
-                        && isReading.get(row + shift)
-                        && isReading.get(after + shift)) {
-                    double rise = values[after + shift] - values[before + shift];
-                    values[row] +=
-                            values[row + shift] - values[before + shift] - rise * (row - before) / (after - before);
-                    break;
-                }
-            }
-        }
-    }
-
-    private void drawRows(int marginRowCount, int[] lags) {
+    private void drawRows(GapBaseline baseline, int marginRowCount, int[] lags) {
         int differenceCount = chooseDifferenceCount();
         int headRowCount = lags[lags.length - 1] + differenceCount;
         // The first rows have too few predecessors. They are drawn in reversed time, unless the margin isolates them.
@@ -181,12 +159,12 @@ final class ConditionalDraw {
         boolean isDirect = getCompleteShare(headRowCount) >= MIN_COMPLETE_SHARE;
         int iteration = 0;
 
-        if (period > 1) {
-            addSeasonalShape();
-        } else if (!isDirect
+        if (period == 1
+                && !isDirect
                 && lags.length > 2 * START_LAG_COUNT
                 && getCompleteShare(START_LAG_COUNT + differenceCount) >= MIN_START_SHARE) {
             fitAndDraw(Arrays.copyOf(lags, START_LAG_COUNT + 1), differenceCount, true, iteration++);
+            baseline.rejectOutliers(values);
         }
         // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
         double contraction = isDirect ? 0 : Math.min(3.0 * missingRows.length / rowCount, 0.7);
@@ -196,8 +174,10 @@ final class ConditionalDraw {
                 reverseRows();
                 fitAndDraw(lags, differenceCount, isDirect, iteration++);
                 reverseRows();
+                baseline.rejectOutliers(values);
             }
             double nextDeviation = fitAndDraw(lags, differenceCount, isDirect, iteration++);
+            baseline.rejectOutliers(values);
             // Under a strong season, the line's error is many times the deviation, which then keeps falling.
             bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
             deviation = nextDeviation;

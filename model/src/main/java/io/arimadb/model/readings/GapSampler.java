@@ -24,6 +24,9 @@ import java.util.stream.LongStream;
  * chunk of the default size consists of whole sections, so it has no edge windows. Immutable.
  */
 public final class GapSampler {
+    /** Raised by each release that changes a drawn value or a {@link BreakShift}. Fits of two versions are not comparable. */
+    public static final int VERSION = 1;
+
     private static final int SHORT_LAG_COUNT = 15;
 
     /** Where many values are drawn, the error of a short autoregression outweighs the time of a longer one. */

@@ -77,6 +77,10 @@ public record SeriesPlan(
                 warning + "; most readings are missing, so the estimation joins the rows across the gaps; " + advice);
     }
 
+    public long getDrawnRowCount() {
+        return onGap == OnGap.DRAW ? statistics.filledCount() : 0;
+    }
+
     /** Returns {@code model}, which was estimated on this plan's rows, with the row count that its fit reports. */
     public FittedModel adjustRowCount(FittedModel model) {
         if (onGap == OnGap.INTERPOLATE || statistics.filledCount() == 0) {

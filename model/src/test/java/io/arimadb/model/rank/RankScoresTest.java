@@ -35,7 +35,7 @@ class RankScoresTest {
         CommonRows rows =
                 new CommonRows(OrderList.parse("(0,0,1); (1,0,1); (2,1,0); (1,0,0)(1,1,0)[48]; (0,1,0)[400]"));
 
-        Map<Integer, Double> sums = rows.computeSumsOfSquares(model, LocalSeries.of(values, 9));
+        Map<Integer, Double> sums = rows.computeSumsOfSquares(model, LocalSeries.of(values, 9), 0);
 
         assertThat(sums)
                 .containsOnlyKeys(1, 3, 97)
@@ -127,7 +127,8 @@ class RankScoresTest {
         return orders.stream()
                 .map(order -> fitSequential(values, order.toString()))
                 .map(model -> new Fit(
-                        model, RankScores.compute(model, rows.computeSumsOfSquares(model, LocalSeries.of(values, 1)))))
+                        model,
+                        RankScores.compute(model, rows.computeSumsOfSquares(model, LocalSeries.of(values, 1), 0))))
                 .toList();
     }
 

@@ -1,0 +1,63 @@
+package io.arimadb.coordinator.fit;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.model.readings.GapSampler;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredFit;
+import io.arimadb.rpc.proto.TimeGridMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.pcollections.TreePMap;
+
+/** A search that spans an upgrade never ranks fits of different values together. */
+class ResolvedOptionsTest {
+    private static final StoredFit FIT = StoredFit.newBuilder()
+            .setRowCount(1000)
+            .setGapCount(3)
+            .setOnGap("DRAW")
+            .setGrid(TimeGridMessage.getDefaultInstance())
+            .setDrawVersion(GapSampler.VERSION)
+            .build();
+    private static final StoredFit EARLIER_FIT =
+            FIT.toBuilder().clearDrawVersion().build();
+
+    @Test
+    void refusesAFitOnOtherDrawnValues() {
+        assertThatThrownBy(() -> resumeAfter(EARLIER_FIT).checkSameRows(FIT))
+                .hasMessageContainingAll("draws other values for its 3 gaps", "submit the search again");
+    }
+
+    @Test
+    void refusesAFitOnAnotherGrid() {
+        assertThatThrownBy(() -> resumeAfter(
+                                EARLIER_FIT.toBuilder().clearGapCount().build())
+                        .checkSameRows(FIT))
+                .hasMessageContaining("on 1000 rows with 0 gaps");
+    }
+
+    @Test
+    void acceptsAFitOnTheSameValues() {
+        assertThatCode(() -> {
+                    resumeAfter(FIT).checkSameRows(FIT);
+                    resumeAfter(EARLIER_FIT.toBuilder().clearGapCount().build())
+                            .checkSameRows(FIT.toBuilder().clearGapCount().build());
+                })
+                .doesNotThrowAnyException();
+    }
+
+    private static ResolvedOptions resumeAfter(StoredFit completeFit) {
+        SearchDefinition definition = SearchDefinition.newBuilder()
+                .addAllOrders(List.of("(1,0,0)", "(2,0,0)"))
+                .addAllResolvedOnGap(List.of("DRAW", "DRAW"))
+                .build();
+        FitOutcome outcome = FitOutcome.newBuilder()
+                .setFitId(1)
+                .setResult(completeFit.toByteString())
+                .build();
+        return new ResolvedOptions(new Search(1, 1, definition, 1, 0, TreePMap.singleton(1L, outcome)));
+    }
+}

@@ -1,0 +1,76 @@
+package io.arimadb.model.readings;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.readings.BreakSide.Trend;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * How the readings before an outage are shifted to meet those after it. An outage is one break, or several with only short
+ * sides between them. The sides at its ends decide, so that stray readings within it move no other reading.
+ *
+ * @param trend the change in each step that the joined rows continue
+ * @param slope the change of the shift in each step
+ */
+record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, double trend, double slope) {
+    /** A difference between the two sides' means below 10 standard deviations could be that of a stationary series. */
+    private static final double MIN_SQUARED_JUMP = 100;
+
+    /** The share of the variation that lines must explain on two long sides. They explain little of a daily cycle. */
+    private static final double MIN_TREND_SHARE = 0.5;
+
+    /** That share if a side is short, where the trend is the only evidence for a shift. */
+    private static final double MIN_SOLE_TREND_SHARE = 0.9;
+
+    static BreakJoin create(BreakSide before, BreakSide after, GapFill fill) {
+        List<BreakSide> sides = Stream.of(before, after)
+                .filter(side -> side.isLong() || !(before.isLong() || after.isLong()))
+                .toList();
+        Trend near = sides.stream().map(BreakSide::near).reduce(Trend.EMPTY, Trend::add);
+        Trend wide = sides.stream().map(BreakSide::wide).reduce(Trend.EMPTY, Trend::add);
+        double trendShare = sides.stream()
+                        .mapToDouble(side -> side.wide().getExplainedSumOfSquares())
+                        .sum()
+                / wide.values().sumOfSquares();
+        boolean isTrending = trendShare > (before.isLong() && after.isLong() ? MIN_TREND_SHARE : MIN_SOLE_TREND_SHARE);
+        boolean showsLevels = before.showsLevel() && after.showsLevel();
+        boolean changesSeason = fill.seasons().isDifferenced();
+
+        double slopeJump = after.near().getSlope() - before.near().getSlope();
+        if (showsLevels
+                && isTrending
+                && isLarge(slopeJump, before.steps().add(after.steps()).getVariance())) {
+            return new BreakJoin(after, true, changesSeason, after.near().getSlope(), slopeJump);
+        }
+        double jump = averageFinite(IntStream.range(0, fill.getPeriod())
+                .mapToDouble(phase -> after.means()[phase] - before.means()[phase])
+                .toArray());
+        double wideVariance = Math.max(
+                before.wide().values().getVariance(), after.wide().values().getVariance());
+        boolean changesLevel =
+                isTrending ? isLarge(jump, near.values().getVariance()) : showsLevels && isLarge(jump, wideVariance);
+        return new BreakJoin(after, changesLevel, changesSeason, isTrending || changesSeason ? near.getSlope() : 0, 0);
+    }
+
+    /** Returns the shift of {@code side}, whose last reading is at {@code lastKey} and {@code stepCount} rows before {@link #after}. */
+    BreakShift computeShift(BreakSide side, long lastKey, long stepCount) {
+        double[] levels = new double[side.means().length];
+        Arrays.setAll(levels, phase -> {
+            double distance = side.distances()[phase] + (double) stepCount + after.distances()[phase];
+            return after.means()[phase] - side.means()[phase] - trend * distance + slope * side.distances()[phase];
+        });
+        double meanLevel = changesLevel || changesSeason ? averageFinite(levels) : 0;
+        Arrays.setAll(levels, phase -> changesSeason && Double.isFinite(levels[phase]) ? levels[phase] : meanLevel);
+        return new BreakShift(lastKey, Doubles.asList(levels), slope);
+    }
+
+    private static boolean isLarge(double jump, double variance) {
+        return jump * jump > MIN_SQUARED_JUMP * variance;
+    }
+
+    private static double averageFinite(double[] values) {
+        return Arrays.stream(values).filter(Double::isFinite).average().orElse(0);
+    }
+}

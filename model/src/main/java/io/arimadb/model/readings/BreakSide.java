@@ -1,0 +1,140 @@
+package io.arimadb.model.readings;
+
+import com.google.common.math.PairedStatsAccumulator;
+import com.google.common.math.StatsAccumulator;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The readings on one side of a break, up to the next break. The <em>near</em> ones, as many as the break has rows, locate the
+ * side. The <em>wide</em> ones, at least {@link #MIN_WIDE_COUNT} if the side has them, show whether it is stationary.
+ *
+ * @param means for each phase of the season, the mean of the near readings, or NaN
+ * @param distances for each phase, their mean distance from the break in steps of the grid
+ * @param steps the variation of the change in each step, measured between near readings of one phase
+ * @param isLong whether the readings are enough to decide a shift. Otherwise they may be stray readings of an outage
+ */
+record BreakSide(double[] means, double[] distances, Trend near, Trend wide, Variation steps, boolean isLong) {
+    private static final int MIN_WIDE_COUNT = 256;
+    private static final int MIN_LONG_COUNT = 16;
+
+    /** A sum of squared deviations. */
+    record Variation(double sumOfSquares, long degreesOfFreedom) {
+        private static final int MIN_DEGREES_OF_FREEDOM = 6;
+
+        static Variation of(StatsAccumulator sample) {
+            return sample.count() == 0
+                    ? new Variation(0, 0)
+                    : new Variation(sample.populationVariance() * (double) sample.count(), sample.count() - 1);
+        }
+
+        Variation add(Variation other) {
+            return new Variation(sumOfSquares + other.sumOfSquares, degreesOfFreedom + other.degreesOfFreedom);
+        }
+
+        /** Returns infinity if the sample is too small to show a jump. */
+        double getVariance() {
+            return degreesOfFreedom < MIN_DEGREES_OF_FREEDOM
+                    ? Double.POSITIVE_INFINITY
+                    : sumOfSquares / (double) degreesOfFreedom;
+        }
+    }
+
+    /** The sums of a regression of the values on their grid indexes, with an intercept for each phase. */
+    record Trend(Variation values, double indexSumOfSquares, double sumOfProducts) {
+        static final Trend EMPTY = new Trend(new Variation(0, 0), 0, 0);
+
+        static Trend of(List<PairedStatsAccumulator> phases) {
+            return phases.stream()
+                    .filter(phase -> phase.count() > 0)
+                    .map(phase -> new Trend(
+                            new Variation(
+                                    phase.yStats().populationVariance() * (double) phase.count(), phase.count() - 1),
+                            phase.xStats().populationVariance() * (double) phase.count(),
+                            phase.populationCovariance() * (double) phase.count()))
+                    .reduce(EMPTY, Trend::add);
+        }
+
+        Trend add(Trend other) {
+            return new Trend(
+                    values.add(other.values),
+                    indexSumOfSquares + other.indexSumOfSquares,
+                    sumOfProducts + other.sumOfProducts);
+        }
+
+        double getSlope() {
+            return indexSumOfSquares == 0 ? 0 : sumOfProducts / indexSumOfSquares;
+        }
+
+        double getExplainedSumOfSquares() {
+            return getSlope() * sumOfProducts;
+        }
+    }
+
+    /** Returns how many readings on each side of a break {@link #describe} reads. */
+    static int getWideCount(GapFill fill) {
+        return Math.max(MIN_WIDE_COUNT, fill.getBreakLength());
+    }
+
+    /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1. */
+    static BreakSide describe(Readings readings, int nearestIndex, int direction, TimeGrid grid, GapFill fill) {
+        long[] keys = readings.keys();
+        List<PairedStatsAccumulator> near = createPhases(fill);
+        List<PairedStatsAccumulator> wide = createPhases(fill);
+        StatsAccumulator steps = new StatsAccumulator();
+        int[] previousReadings = new int[fill.getPeriod()];
+        int count = 0;
+        for (int i = nearestIndex; i >= 0 && i < readings.count() && count < getWideCount(fill); i += direction) {
+            int earlier = Math.min(i, i - direction);
+            if (i != nearestIndex && fill.isBreak(grid.countMissing(keys[earlier], keys[earlier + 1]))) {
+                break;
+            }
+            long index = grid.getIndex(keys[i]);
+            int phase = Math.floorMod(index, fill.getPeriod());
+            double offset = (double) (index - grid.getIndex(keys[nearestIndex]));
+            wide.get(phase).add(offset, readings.values()[i]);
+            if (count++ >= fill.getBreakLength()) {
+                continue;
+            }
+            if (near.get(phase).count() > 0) {
+                long stepCount = index - grid.getIndex(keys[previousReadings[phase]]);
+                double step = (readings.values()[i] - readings.values()[previousReadings[phase]]) / (double) stepCount;
+                LongStream.range(0, Math.abs(stepCount) / fill.getPeriod()).forEach(_ -> steps.add(step));
+            }
+            near.get(phase).add(offset, readings.values()[i]);
+            previousReadings[phase] = i;
+        }
+        double[] means = new double[fill.getPeriod()];
+        double[] distances = new double[means.length];
+        Arrays.setAll(
+                means,
+                i -> near.get(i).count() == 0
+                        ? Double.NaN
+                        : near.get(i).yStats().mean());
+        Arrays.setAll(
+                distances,
+                i -> near.get(i).count() == 0
+                        ? 0
+                        : Math.abs(near.get(i).xStats().mean()));
+        return new BreakSide(
+                means,
+                distances,
+                Trend.of(near),
+                Trend.of(wide),
+                Variation.of(steps),
+                count >= Math.max(MIN_LONG_COUNT, fill.getBreakLength() * 3 / 4));
+    }
+
+    /** Returns whether the side shows the level of the series, which the constant readings of a stuck meter do not. */
+    boolean showsLevel() {
+        return isLong && wide.values.sumOfSquares > 0;
+    }
+
+    private static List<PairedStatsAccumulator> createPhases(GapFill fill) {
+        return Stream.generate(PairedStatsAccumulator::new)
+                .limit(fill.getPeriod())
+                .toList();
+    }
+}

@@ -1,0 +1,263 @@
+package io.arimadb.model.readings;
+
+import static io.arimadb.model.TestSeries.integrateValues;
+import static io.arimadb.model.TestSeries.simulateArma;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.rank.CommonRows;
+import io.arimadb.model.rank.RankScores;
+import io.arimadb.model.series.LocalSeries;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A few missing or stray readings barely move a fit, its rank or its forecast. NaN marks a missing reading. */
+class GapRobustnessTest {
+    private static final int TRIAL_COUNT = 24;
+    private static final int YEAR_LENGTH = 17_520;
+    private static final int OUTAGE_START = 12_000;
+    private static final int OUTAGE_LENGTH = 2200;
+
+    /** A series with an event at {@code eventRow}, near which readings are removed. */
+    private enum Scenario {
+        SOLAR_START("(1..2,0,0)", 4812),
+        SOLAR_NIGHT("(1..2,0,0); (2,0,0)(1,0,0)[48]", 2400),
+        FLAT_LINE_END("(1..2,0,0); (2,1,0)", 3500),
+        LATE_COUNTER_RESET("(0..2,1,0)", 3985),
+        COUNTER_RESET("(0..2,1,0)", 2000),
+        LATE_SPIKE("(1..2,0,0); (2,1,0)", 3985),
+        SPIKE("(1..2,0,0); (2,1,0); (2,0,0)(1,0,0)[48]", 2000);
+
+        private final String orders;
+        private final int eventRow;
+
+        Scenario(String orders, int eventRow) {
+            this.orders = orders;
+            this.eventRow = eventRow;
+        }
+
+        double[] generateValues(int seed) {
+            double[] values = generateLoad(4000, seed);
+            switch (this) {
+                case SOLAR_START -> values = generateSolar(4800, 7680, seed);
+                case SOLAR_NIGHT -> values = generateSolar(0, 4000, seed);
+                case FLAT_LINE_END -> Arrays.fill(values, 0, eventRow, values[eventRow]);
+                case LATE_SPIKE, SPIKE -> values[eventRow] = 999_999;
+                case LATE_COUNTER_RESET, COUNTER_RESET -> {
+                    double[] totals = integrateValues(values);
+                    Arrays.setAll(values, row -> totals[row] + (row < eventRow ? 1e8 : -totals[eventRow]));
+                }
+            }
+            return values;
+        }
+    }
+
+    private record Fit(FittedModel model, RankScores scores) {}
+
+    @ParameterizedTest
+    @EnumSource
+    void missingReadingsNearAnEventBarelyMoveTheFits(Scenario scenario) {
+        for (int seed = 1; seed <= TRIAL_COUNT; seed++) {
+            double[] values = scenario.generateValues(seed);
+            double[] gapped = values.clone();
+            int[] missingRows = new SplittableRandom(seed)
+                    .ints(1 + seed % 3, scenario.eventRow - 4, scenario.eventRow + 14)
+                    .filter(row -> values[row] != 999_999)
+                    .toArray();
+            Arrays.stream(missingRows).forEach(row -> gapped[row] = Double.NaN);
+            List<Fit> expected = fitOrders(values, scenario.orders);
+
+            List<Fit> actual = fitOrders(gapped, scenario.orders);
+
+            String trial = "seed " + seed + " without " + Arrays.toString(missingRows);
+            for (int i = 0; i < actual.size(); i++) {
+                assertSimilar(trial, actual.get(i).model, expected.get(i).model, values);
+            }
+            assertThat(expected.get(findBestIndex(actual)).model.getResidualVariance())
+                    .as(trial)
+                    .isLessThan(
+                            1.05 * expected.get(findBestIndex(expected)).model.getResidualVariance());
+        }
+    }
+
+    @Test
+    void outlierBeforeTheCommonRowsDoesNotDecideTheRanks() {
+        double[] values = generateLoad(4032, 1);
+        values[0] = 999_999;
+        int expectedIndex = findBestIndex(fitOrders(values, "(0..3,1,0)"));
+        IntStream.range(1, 40).forEach(i -> values[100 * i] = Double.NaN);
+
+        assertThat(findBestIndex(fitOrders(values, "(0..3,1,0)")))
+                .isEqualTo(expectedIndex)
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(2,0,0)", "(2,0,0)(1,0,0)[48]"})
+    void strayReadingsInAnOutageShiftNoOtherReading(String order) {
+        for (int seed = 1; seed <= TRIAL_COUNT; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            double[] values = generateLoad(YEAR_LENGTH, seed);
+            Arrays.setAll(values, row -> 30_000 + (row < OUTAGE_START ? 0.6 : 0.75) * (values[row] - 30_000));
+            int strayRow = OUTAGE_START + OUTAGE_LENGTH / 2;
+            int strayCount = random.nextInt(1, 20);
+            Arrays.fill(values, OUTAGE_START, seed % 4 == 0 ? YEAR_LENGTH : OUTAGE_START + OUTAGE_LENGTH, Double.NaN);
+            for (int row = strayRow; row < strayRow + strayCount; row++) {
+                values[row] = row == strayRow || random.nextBoolean() ? 0 : 30_000;
+            }
+
+            assertThat(Arrays.copyOf(createSeries(values, Order.parse(order)).values(), OUTAGE_START))
+                    .as("seed %d", seed)
+                    .isEqualTo(Arrays.copyOf(values, OUTAGE_START));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 50})
+    void strayReadingsOfACounterCarryNoJump(int strayCount) {
+        double[] values = integrateValues(generateLoad(YEAR_LENGTH, 1));
+        double expectedVariance = fitOrder(values, "(2,1,0)").getResidualVariance();
+        Arrays.fill(values, 6000, 8000, Double.NaN);
+        Arrays.fill(values, 8000 + strayCount, 10_000, Double.NaN);
+        Arrays.fill(values, 15_000, YEAR_LENGTH - strayCount, Double.NaN);
+
+        assertThat(fitOrder(values, "(2,1,0)").getResidualVariance() / expectedVariance)
+                .isCloseTo(1, within(0.1));
+    }
+
+    @Test
+    void stuckMeterBeforeAnOutageShiftsNoReading() {
+        double[] values = generateLoad(YEAR_LENGTH, 1);
+        Arrays.setAll(values, row -> 30_000 + (values[row] - 30_000) / 4);
+        Arrays.fill(values, OUTAGE_START - 300, OUTAGE_START, 0);
+        Arrays.fill(values, OUTAGE_START, OUTAGE_START + OUTAGE_LENGTH, Double.NaN);
+
+        assertThat(createSeries(values, Order.of(2, 0, 0)).values()[0]).isEqualTo(values[0]);
+    }
+
+    /** A break of a short series has fewer rows than the cycle, whose peak and trough then look like two levels. */
+    @Test
+    void dailyCycleOfAShortSeriesShiftsNoReading() {
+        for (int start = 100; start < 148; start++) {
+            double[] values = generateLoad(300, 1);
+            Arrays.fill(values, start, start + 70, Double.NaN);
+
+            assertThat(createSeries(values, Order.of(2, 0, 0)).values()[0]).isEqualTo(values[0]);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "8, 0", "16, 0", "24, 0", "32, 0", "40, 0", "0, 2"})
+    void meanIsTheLevelAfterAJump(int startOffset, int strayCount) {
+        double[] values = generateLoad(YEAR_LENGTH, 1);
+        int start = OUTAGE_START + startOffset;
+        Arrays.setAll(values, row -> values[row] + (row < start ? 0 : 60_000));
+        Arrays.fill(values, start, start + OUTAGE_LENGTH, Double.NaN);
+        Arrays.fill(values, start + OUTAGE_LENGTH / 2, start + OUTAGE_LENGTH / 2 + strayCount, 0);
+
+        assertThat(fitOrder(values, "(2,0,0)").getMean()).isCloseTo(90_000, within(1000.0));
+    }
+
+    /** Compares the forecasts from the same readings, since those that are missing would move any model's. */
+    private static void assertSimilar(String trial, FittedModel actual, FittedModel expected, double[] values) {
+        TimedSeries series = TestReadings.toTimedSeries(values, 1);
+        ForecastStep expectedStep =
+                Forecaster.forecastFromEnd(expected, series, 12, 0.95).steps().getLast();
+        assertThat(actual.getResidualVariance() / expected.getResidualVariance())
+                .as("%s, %s: variance ratio", trial, actual.order())
+                .isCloseTo(1, within(0.1));
+        assertThat(actual.getArCoefficients(0))
+                .as("%s, %s: AR coefficients", trial, actual.order())
+                .containsExactly(expected.getArCoefficients(0), within(0.1));
+        assertThat(Forecaster.forecastFromEnd(actual, series, 12, 0.95)
+                        .steps()
+                        .getLast()
+                        .forecast())
+                .as("%s, %s: forecast", trial, actual.order())
+                .isCloseTo(expectedStep.forecast(), within(0.25 * expectedStep.standardError()));
+    }
+
+    private static int findBestIndex(List<Fit> fits) {
+        return fits.indexOf(fits.stream()
+                .min(RankScores.createComparator(fits, Fit::model, Fit::scores))
+                .orElseThrow());
+    }
+
+    private static FittedModel fitOrder(double[] values, String order) {
+        return fitOrders(values, order).getFirst().model;
+    }
+
+    private static List<Fit> fitOrders(double[] values, String orderList) {
+        List<Order> orders = OrderList.parse(orderList);
+        return orders.stream()
+                .map(order -> {
+                    Readings.Series series = createSeries(values, order);
+                    LocalSeries rows = LocalSeries.of(series.values(), 1);
+                    FittedModel model = series.plan()
+                            .adjustRowCount(Estimator.fit(rows, order, FitOptions.DEFAULT, FitListener.NONE));
+                    return new Fit(
+                            model,
+                            RankScores.compute(
+                                    model,
+                                    new CommonRows(orders)
+                                            .computeSumsOfSquares(
+                                                    model, rows, series.plan().getDrawnRowCount())));
+                })
+                .toList();
+    }
+
+    private static Readings.Series createSeries(double[] values, Order order) {
+        long[] keys = IntStream.range(0, values.length)
+                .filter(row -> !Double.isNaN(values[row]))
+                .asLongStream()
+                .toArray();
+        return new Readings(
+                        keys,
+                        Arrays.stream(keys)
+                                .mapToDouble(key -> values[(int) key])
+                                .toArray(),
+                        keys.length)
+                .toSeries(
+                        new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
+                        Long::toString);
+    }
+
+    /** Returns half-hourly load: a daily cycle around 30,000 plus persistent noise. */
+    private static double[] generateLoad(int rowCount, int seed) {
+        double[] values = simulateArma(rowCount, seed, List.of(0.95), List.of());
+        Arrays.setAll(
+                values,
+                row -> 30_000
+                        - 6000 * Math.cos(2 * Math.PI * row / 48)
+                        - 2000 * Math.sin(4 * Math.PI * row / 48)
+                        + 150 * values[row]);
+        return values;
+    }
+
+    /** Returns the half-hourly output of a plant that starts at {@code startRow}. */
+    private static double[] generateSolar(int startRow, int rowCount, int seed) {
+        double[] values = simulateArma(rowCount, seed, List.of(0.98), List.of());
+        Arrays.setAll(values, row -> {
+            double elevation = Math.max(0, Math.sin((row % 48 - 11.8) / 25 * Math.PI));
+            return row < startRow
+                    ? 0
+                    : Math.rint(8000 * elevation * elevation / (1 + Math.exp(0.15 * values[row] - 1.5)));
+        });
+        return values;
+    }
+}
