@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * Keeps computed values in memory that a {@link MemoryBudget} can spare, and evicts the least recently used. A value that
- * does not fit is computed and not kept. Thread-safe.
+ * does not fit is computed and not kept, and work that waits for the budget evicts values. Thread-safe.
  */
 public final class BudgetedCache implements AutoCloseable {
     /** The key, the entry and the headers of the value's arrays. */
@@ -24,13 +24,18 @@ public final class BudgetedCache implements AutoCloseable {
 
     /** The cache has the share of a user of its own. */
     public BudgetedCache(MemoryBudget budget, String purpose, long maxBytes) {
-        this.reservation = budget.openReservation("(caches)", purpose);
+        this.reservation = budget.openCacheReservation("(caches)", purpose, this::evictBytes);
         this.maxBytes = maxBytes;
     }
 
     /** Concurrent callers with an equal {@code key} share one computation, whose result takes {@code byteCount}. */
     public Object getValue(Object key, long byteCount, Supplier<?> computation) {
         return findEntry(key, byteCount + ENTRY_BYTES).value.get(computation);
+    }
+
+    /** As {@link #getValue} with a computed value, without waiting for another caller's computation. */
+    public void putValue(Object key, long byteCount, Object value) {
+        findEntry(key, byteCount + ENTRY_BYTES).value.setValue(value);
     }
 
     /** Returns the value of {@code key} if it has been computed and is still kept. */
@@ -68,9 +73,16 @@ public final class BudgetedCache implements AutoCloseable {
             if (entries.isEmpty()) {
                 return false;
             }
-            reservation.tryResize(
-                    reservation.getByteCount() - entries.pollFirstEntry().getValue().byteCount);
+            evictBytes(1);
         }
         return true;
+    }
+
+    private synchronized void evictBytes(long byteCount) {
+        long evictedBytes = 0;
+        while (evictedBytes < byteCount && !entries.isEmpty()) {
+            evictedBytes += entries.pollFirstEntry().getValue().byteCount;
+        }
+        reservation.shrinkTo(reservation.getByteCount() - evictedBytes);
     }
 }

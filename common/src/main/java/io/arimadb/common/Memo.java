@@ -11,8 +11,13 @@ public final class Memo<T> {
     private volatile @Nullable T value;
 
     /** Returns the value if it has been computed. */
-    Optional<T> findValue() {
+    public Optional<T> findValue() {
         return Optional.ofNullable(value);
+    }
+
+    /** Stores {@code result} without waiting for a running computation, whose result must be equivalent. */
+    public void setValue(T result) {
+        value = result;
     }
 
     /** If a computation fails or is canceled, the next waiting caller runs its own. */

@@ -2,6 +2,9 @@ package io.arimadb.common;
 
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,7 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that users' work may hold in one process. Work reserves bytes before it allocates them, and is split, queued
@@ -20,11 +25,17 @@ import java.util.function.LongSupplier;
  * <p>A user's <em>share</em> is two thirds of what the other users have left. So no number of users exhausts the budget,
  * and a user who holds nothing always finds room for small work (journal/memory-budget.md).
  *
+ * <p>No work waits for a cache: a waiting reservation evicts what it lacks from the {@linkplain #openCacheReservation
+ * caches}.
+ *
  * <p>A {@code user} is a key that {@code equals} compares and errors print. For a database user it is the identity, since
  * a name can be reused. The process's own work has string keys, which therefore equal no database user.
  */
 public final class MemoryBudget {
     private static final long MIB = 1 << 20;
+
+    /** Running work usually releases its memory within this time, which spares the caches. */
+    private static final long EVICTION_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
     private final long capacityBytes;
     private final Lock lock = new ReentrantLock();
@@ -32,6 +43,9 @@ public final class MemoryBudget {
     private final AtomicLong reservedBytes = new AtomicLong();
     /** In order of arrival. It is changed under the lock. */
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+
+    /** The caches that hold bytes. It is used under the lock. */
+    private final Map<Reservation, LongConsumer> evictorsByCache = new LinkedHashMap<>();
 
     public MemoryBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -45,6 +59,10 @@ public final class MemoryBudget {
         Metrics.gauge("arimadb.memory.waiting", budget, MemoryBudget::getWaitingCount);
         LiveHeapMetrics.registerMetrics(budget);
         return budget;
+    }
+
+    public long getCapacityBytes() {
+        return capacityBytes;
     }
 
     public long getReservedBytes() {
@@ -76,7 +94,16 @@ public final class MemoryBudget {
 
     /** Returns a reservation of no bytes. {@code purpose} is a constant noun phrase for errors and metrics. */
     public Reservation openReservation(Object user, String purpose) {
-        return new Reservation(user, purpose);
+        return new Reservation(user, purpose, null);
+    }
+
+    /**
+     * As {@link #openReservation}, for values that can be computed again.
+     *
+     * @param evictor shrinks the reservation by at least the given bytes, or to 0. A thread that waits for memory calls it
+     */
+    public Reservation openCacheReservation(Object user, String purpose, LongConsumer evictor) {
+        return new Reservation(user, purpose, evictor);
     }
 
     /** Opens a reservation and calls {@link Reservation#resize}. */
@@ -114,11 +141,13 @@ public final class MemoryBudget {
         private final Reservation reservation;
         private final long requestedBytes;
         private final long timeoutNanos;
+        private final LongSupplier progressNanos;
         private final Condition granted = lock.newCondition();
         private long startNanos = System.nanoTime();
         private boolean isGranted;
 
-        Waiter(Reservation reservation, long requestedBytes, Duration timeout) {
+        Waiter(Reservation reservation, long requestedBytes, Duration timeout, LongSupplier progressNanos) {
+            this.progressNanos = progressNanos;
             this.reservation = reservation;
             this.requestedBytes = requestedBytes;
             timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
@@ -128,9 +157,10 @@ public final class MemoryBudget {
         boolean waitForGrant() {
             waiters.add(this);
             try {
-                while (!isGranted && getRemainingNanos() > 0) {
-                    var _ = granted.awaitNanos(getRemainingNanos());
-                }
+                do {
+                    var _ = granted.awaitNanos(Math.min(getRemainingNanos(), EVICTION_INTERVAL_NANOS));
+                    evictCaches();
+                } while (!isGranted && getRemainingNanos() > 0);
             } catch (InterruptedException e) {
                 ArimadbException cancellation = Blocking.toCanceled(e);
                 if (!isGranted) {
@@ -154,7 +184,40 @@ public final class MemoryBudget {
         }
 
         private long getRemainingNanos() {
-            return timeoutNanos - (System.nanoTime() - startNanos);
+            long lastProgressNanos = progressNanos.getAsLong();
+            long nowNanos = System.nanoTime();
+            return timeoutNanos - Math.min(nowNanos - startNanos, nowNanos - lastProgressNanos);
+        }
+
+        /** Evicts from the largest cache first, unless all caches together hold less than this waiter lacks. */
+        private void evictCaches() {
+            List<Reservation> caches = evictorsByCache.keySet().stream()
+                    .sorted(Comparator.comparingLong(Reservation::getByteCount).reversed())
+                    .toList();
+            if (getMissingBytes()
+                    > caches.stream().mapToLong(Reservation::getByteCount).sum()) {
+                return;
+            }
+            for (Reservation cache : caches) {
+                long missingBytes = getMissingBytes();
+                LongConsumer evictor = evictorsByCache.get(cache);
+                if (!isGranted && evictor != null) {
+                    // A cache takes its own lock before the budget's.
+                    lock.unlock();
+                    try {
+                        evictor.accept(missingBytes);
+                    } finally {
+                        lock.lock();
+                    }
+                }
+            }
+        }
+
+        /** Returns how many bytes other users must release before the request fits the share. */
+        private long getMissingBytes() {
+            long userBytes = getUserBytes(reservation.user);
+            long requiredShareBytes = userBytes + requestedBytes - reservation.heldBytes;
+            return Math.ceilDiv(requiredShareBytes, 2) * 3 - (capacityBytes - reservedBytes.get() + userBytes);
         }
     }
 
@@ -162,9 +225,11 @@ public final class MemoryBudget {
     public final class Reservation implements AutoCloseable {
         private final Object user;
         private final String purpose;
+        private final @Nullable LongConsumer evictor;
         private volatile long heldBytes;
 
-        private Reservation(Object user, String purpose) {
+        private Reservation(Object user, String purpose, @Nullable LongConsumer evictor) {
+            this.evictor = evictor;
             this.user = user;
             this.purpose = purpose;
         }
@@ -181,10 +246,20 @@ public final class MemoryBudget {
          *     can never fit; the reservation is then unchanged
          */
         public void resize(long byteCount, Duration timeout) {
+            long startNanos = System.nanoTime();
+            resize(byteCount, timeout, () -> startNanos);
+        }
+
+        /**
+         * As {@link #resize(long, Duration)}, but {@code timeout} also restarts at {@code progressNanos}, the {@link
+         * System#nanoTime} of the last progress of the work that this reservation waits for. That supplier must not block.
+         */
+        public void resize(long byteCount, Duration timeout, LongSupplier progressNanos) {
             lock.lock();
             try {
                 if (!resizeWithin(byteCount, getShareBytes(user))
-                        && (byteCount > getMaxShareBytes() || !new Waiter(this, byteCount, timeout).waitForGrant())) {
+                        && (byteCount > getMaxShareBytes()
+                                || !new Waiter(this, byteCount, timeout, progressNanos).waitForGrant())) {
                     throw createRefusal(byteCount);
                 }
             } finally {
@@ -248,6 +323,9 @@ public final class MemoryBudget {
             reservedBytes.addAndGet(addedBytes);
             bytesByUser.put(user, getUserBytes(user) + addedBytes);
             bytesByUser.remove(user, 0L);
+            if (evictor != null) {
+                evictorsByCache.compute(this, (_, _) -> byteCount > 0 ? evictor : null);
+            }
             if (addedBytes < 0) {
                 waiters.forEach(waiter -> waiter.observeRelease(this, -addedBytes));
             }

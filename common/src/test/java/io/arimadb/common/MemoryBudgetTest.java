@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arimadb.common.MemoryBudget.Reservation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -69,6 +70,30 @@ class MemoryBudgetTest {
         }
         first.close();
         assertThat(second.join().getByteCount()).isEqualTo(MIB);
+    }
+
+    @Test
+    void waiterEvictsWhatItLacksFromACache() {
+        BudgetedCache cache = new BudgetedCache(budget, "summaries", 30 * MIB);
+        for (int key = 0; key < 5; key++) {
+            cache.getValue(key, 5 * MIB, () -> 1);
+        }
+
+        budget.reserveBytes("ann", "a pass", 52 * MIB, Duration.ZERO);
+
+        assertThat(IntStream.range(0, 5).filter(key -> cache.findValue(key).isPresent()))
+                .containsExactly(3, 4);
+    }
+
+    @Test
+    void waiterSparesACacheWhoseEvictionWouldNotSuffice() {
+        BudgetedCache cache = new BudgetedCache(budget, "summaries", 30 * MIB);
+        cache.getValue("key", 5 * MIB, () -> 1);
+        budget.reserveBytes("bob", "a scan", 30 * MIB, Duration.ZERO);
+
+        assertThatThrownBy(() -> budget.reserveBytes("ann", "a pass", 52 * MIB, Duration.ZERO))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        assertThat(cache.findValue("key")).isPresent();
     }
 
     @Test

@@ -43,7 +43,7 @@ public final class ChunkRegistry implements AutoCloseable {
 
     public ChunkRegistry(Catalog catalog, MemoryBudget budget) {
         this.catalog = catalog;
-        reservation = budget.openReservation("(chunks)", "the records of cached chunks");
+        reservation = budget.openCacheReservation("(chunks)", "the records of cached chunks", this::evictBytes);
         maxIdleBytes = budget.getMaxShareBytes() / 4;
     }
 
@@ -176,7 +176,15 @@ public final class ChunkRegistry implements AutoCloseable {
     }
 
     private void evictChunks() {
-        while (idleBytes > maxIdleBytes || !reservation.tryResize(idleBytes)) {
+        evictChunksBeyond(maxIdleBytes);
+    }
+
+    private synchronized void evictBytes(long byteCount) {
+        evictChunksBeyond(Math.max(0, idleBytes - byteCount));
+    }
+
+    private void evictChunksBeyond(long maxBytes) {
+        while (idleBytes > maxBytes || !reservation.tryResize(idleBytes)) {
             removeChunk(idleChunks.firstEntry().getKey());
         }
     }

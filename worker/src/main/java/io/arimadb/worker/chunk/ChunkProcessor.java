@@ -14,6 +14,7 @@ import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.TaskMessages;
+import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PartialSumMessage;
@@ -135,7 +136,12 @@ final class ChunkProcessor {
             if (partialSums.findSums(sum.getId()).isPresent()) {
                 collector.addStoredSum(sum.getId());
             } else if (firstPosition + sum.getItemCount() <= request.getItemsCount()) {
-                PartialSums.Accumulator accumulator = partialSums.new Accumulator(sum, collector::addStoredSum);
+                List<ChunkId> chunkIds =
+                        request.getItemsList().subList(firstPosition, firstPosition + sum.getItemCount()).stream()
+                                .map(item -> item.getView().getId())
+                                .toList();
+                PartialSums.Accumulator accumulator =
+                        partialSums.new Accumulator(sum, chunkIds, collector::addStoredSum);
                 for (int i = 0; i < sum.getItemCount(); i++) {
                     accumulatorsByPosition.put(firstPosition + i, accumulator);
                 }

@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.BulkPort;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkInventory;
+import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.CountKeysRequest;
@@ -36,6 +37,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.Block;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -196,11 +198,20 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             store.dropChunks(request.getIdsList());
             // Unlike an evicted chunk, a dropped one is not built here again.
             Set<ChunkId> ids = Set.copyOf(request.getIdsList());
-            statistics.removeValues(key -> key instanceof ChunkValues.CacheKey chunkKey
-                    && chunkKey.chunkId() instanceof ChunkView view
-                    && ids.contains(view.getId()));
+            statistics.removeValues(key -> listSourceChunks(key).stream().anyMatch(ids::contains));
             return Acknowledgement.getDefaultInstance();
         });
+    }
+
+    /** Returns the chunks from which the value of {@code key} in {@link #statistics} was computed. */
+    private static List<ChunkId> listSourceChunks(Object key) {
+        return switch (key) {
+            case ChunkValues.CacheKey chunkKey
+            when chunkKey.chunkId() instanceof ChunkView view -> List.of(view.getId());
+            case PartialSums.Key sumKey -> sumKey.chunkIds();
+            case ChunkItem historyKey -> List.of(historyKey.getView().getId());
+            default -> List.of();
+        };
     }
 
     private ProcessChunksResponse computeResponse(ProcessChunksRequest request, MemoryBudget.Reservation reservation) {

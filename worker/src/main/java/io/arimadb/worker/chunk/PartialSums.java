@@ -9,6 +9,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.series.FixedPoint;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.SumReduction;
+import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.PartialSumMessage;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -24,16 +25,29 @@ record PartialSums(BudgetedCache cache) {
     /** Each child's sums and the total exist as an array, as a message and in the transport's buffers. */
     private static final int COPY_COUNT = 3 * (SumReduction.MAX_CHILD_COUNT + 1);
 
+    /** Names a sum in the cache. Only {@code id} is compared, since it is a hash of the chunks' ids. */
+    record Key(ByteString id, List<ChunkId> chunkIds) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && key.id.equals(id);
+        }
+
+        @Override
+        public int hashCode() {
+            return id.hashCode();
+        }
+    }
+
     /** Adds up the chunks of one partial sum, and stores the total once it is complete. Thread-safe. */
     final class Accumulator {
-        private final ByteString id;
+        private final Key key;
         private final Consumer<ByteString> completionListener;
         private int remainingCount;
         private double @Nullable [] total;
 
-        Accumulator(PartialSumMessage sum, Consumer<ByteString> completionListener) {
+        Accumulator(PartialSumMessage sum, List<ChunkId> chunkIds, Consumer<ByteString> completionListener) {
             this.completionListener = completionListener;
-            id = sum.getId();
+            key = new Key(sum.getId(), chunkIds);
             remainingCount = sum.getItemCount();
         }
 
@@ -45,14 +59,14 @@ record PartialSums(BudgetedCache cache) {
             total = sums;
             if (--remainingCount == 0) {
                 total = null;
-                cache.getValue(id, (long) sums.length * Double.BYTES, () -> sums);
-                completionListener.accept(id);
+                cache.getValue(key, (long) sums.length * Double.BYTES, () -> sums);
+                completionListener.accept(key.id);
             }
         }
     }
 
     Optional<double[]> findSums(ByteString id) {
-        return cache.findValue(id).map(double[].class::cast);
+        return cache.findValue(new Key(id, List.of())).map(double[].class::cast);
     }
 
     /** Returns the response to a request for partial sums that are all stored already. */

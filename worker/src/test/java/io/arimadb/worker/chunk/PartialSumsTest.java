@@ -141,6 +141,17 @@ class PartialSumsTest {
         assertThat(budgets.getFirst().getUserBytes("(caches)")).isZero();
     }
 
+    @Test
+    void droppingAChunkReleasesItsPartialSum() {
+        assertThat(storeSum(0).getStoredSumIdsList()).containsExactly(createSumId(0));
+        dropChunk(2);
+        assertThat(budgets.getFirst().getUserBytes("(caches)")).isPositive();
+
+        dropChunk(1);
+
+        assertThat(budgets.getFirst().getUserBytes("(caches)")).isZero();
+    }
+
     private void dropChunk(int index) {
         client.call(
                 0,
