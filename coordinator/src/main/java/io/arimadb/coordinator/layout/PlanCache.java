@@ -21,17 +21,24 @@ import io.arimadb.rpc.proto.KeyGrid;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstones;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /** Keeps each table's latest plan, so that after a write only the changed intervals are counted again. Thread-safe. */
 public final class PlanCache {
     private static final int BYTES_PER_PLAN = 16 << 10;
     private static final int BYTES_PER_INTERVAL = 64;
+    /** An entry of the change log with its tree node; also a bound for a column or a grant. */
+    private static final int BYTES_PER_TABLE_ELEMENT = 160;
 
     private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
     private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
@@ -46,11 +53,11 @@ public final class PlanCache {
 
     public PlanCache(ChunkCluster cluster, MemoryBudget budget) {
         this.cluster = cluster;
-        reservation = budget.openReservation("(caches)", "the plans of tables");
+        reservation = budget.openCacheReservation("(caches)", "the plans of tables", _ -> removePlans(_ -> true));
         entries = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(budget.getMaxShareBytes() / 10)
-                .<Key, Entry>weigher((_, entry) -> BYTES_PER_PLAN + BYTES_PER_INTERVAL * entry.plan.size())
+                .<Key, Entry>weigher((_, entry) -> entry.estimateBytes())
                 .build(_ -> new Entry());
     }
 
@@ -79,17 +86,31 @@ public final class PlanCache {
                                 storedRowCount,
                                 grids -> countKeys(snapshot, queueKey, grids))
                         .updatePlan(entry.plan, changedKeys);
-                entries.put(key, entry);
-                reservePlans();
             }
-            entry.snapshot = snapshot;
+            TableSnapshot previous = entry.snapshot;
+            if (previous == null || previous.version() != snapshot.version()) {
+                // Only the version and the change log are compared.
+                entry.snapshot = snapshot.withManifest(TreePMap.empty(), Tombstones.EMPTY);
+                entries.put(key, entry);
+                removeDroppedTables();
+            }
             return entry.plan;
         } finally {
             update.setFuture(previousUpdate);
         }
     }
 
-    private synchronized void reservePlans() {
+    /** Evicts the plans of the tables that no longer exist. */
+    public void removeDroppedTables() {
+        Set<Long> tableIds = cluster.catalog().getLocalState().getTables().stream()
+                .map(TableSnapshot::id)
+                .collect(Collectors.toSet());
+        removePlans(key -> !tableIds.contains(key.tableId));
+    }
+
+    private synchronized void removePlans(Predicate<Key> filter) {
+        entries.asMap().keySet().removeIf(filter);
+        entries.cleanUp();
         reservation.forceResize(
                 entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
     }
@@ -154,5 +175,15 @@ public final class PlanCache {
         TableSnapshot snapshot;
 
         List<CountedInterval> plan = ChunkPlanner.EMPTY_PLAN;
+
+        int estimateBytes() {
+            TableSnapshot table = snapshot;
+            int elementCount = table == null
+                    ? 0
+                    : table.changeLog().entries().size()
+                            + table.schema().getColumnTypes().size()
+                            + table.grants().size();
+            return BYTES_PER_PLAN + BYTES_PER_INTERVAL * plan.size() + BYTES_PER_TABLE_ELEMENT * elementCount;
+        }
     }
 }
