@@ -29,7 +29,9 @@ final class OrderedScan implements PagedScan {
 
     private final KeyRange range;
     private final boolean isDescending;
-    /** Pages have the requested columns, then the time column. */
+    /** Pages have the requested columns, then the time column unless it is one of them. */
+    private final int requestedColumnCount;
+
     private final int keyColumnIndex;
 
     private final RowBatch.Builder output;
@@ -44,11 +46,14 @@ final class OrderedScan implements PagedScan {
     OrderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
         range = request.range();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
-        keyColumnIndex = request.columnIndexes().size();
+        requestedColumnCount = request.columnIndexes().size();
         remainingLimit = request.limit();
         TableSchema schema = reader.getTable().schema();
         List<Integer> columnIndexes = new ArrayList<>(request.columnIndexes());
-        columnIndexes.add(schema.timeColumnIndex());
+        if (!columnIndexes.contains(schema.timeColumnIndex())) {
+            columnIndexes.add(schema.timeColumnIndex());
+        }
+        keyColumnIndex = columnIndexes.indexOf(schema.timeColumnIndex());
         output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
         var pageRequest = new ScanRequest(
                 request.tableName(), columnIndexes, range, request.filters(), request.order(), request.limit());
@@ -81,7 +86,7 @@ final class OrderedScan implements PagedScan {
         return rows.getRowCount() == 0
                 ? null
                 : new RowBatch(
-                        IntStream.range(0, keyColumnIndex)
+                        IntStream.range(0, requestedColumnCount)
                                 .mapToObj(rows::getColumn)
                                 .toList(),
                         rows.getRowCount());

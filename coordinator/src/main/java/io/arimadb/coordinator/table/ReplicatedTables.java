@@ -96,6 +96,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     }
 
     RowCursor openScan(UserIdentity user, TableReader reader, ScanRequest request) {
+        return ProjectedScan.open(request, distinctRequest -> openDistinctScan(user, reader, distinctRequest));
+    }
+
+    private RowCursor openDistinctScan(UserIdentity user, TableReader reader, ScanRequest request) {
         var permits =
                 new BlockScan.Permits(fetchPermitsByUser.getSemaphore(user), corePermitsByUser.getSemaphore(user));
         PagedScan scan = request.order() == ScanRequest.RowOrder.UNORDERED

@@ -17,6 +17,9 @@ import java.util.function.Function;
 public final class BlockCursor {
     private static final int FIXED_WIDTH_BATCH_ROW_COUNT = 16 * PageCodec.PAGE_ROW_COUNT;
 
+    /** A batch of many columns has fewer rows, down to one page. */
+    private static final int MAX_BATCH_PAGE_COUNT = 256;
+
     private final BlockReader reader = new BlockReader();
     private final Block block;
     private final List<Integer> columnIndexes;
@@ -38,7 +41,8 @@ public final class BlockCursor {
         visibleRowCount = RowRange.countRows(visibleRows);
         remainingRowCount = visibleRowCount;
         boolean hasText = getColumnTypes().stream().anyMatch(ColumnType::isStoredAsText);
-        batchRowCount = hasText ? PageCodec.PAGE_ROW_COUNT : FIXED_WIDTH_BATCH_ROW_COUNT;
+        int pageCount = hasText ? 1 : Math.max(1, MAX_BATCH_PAGE_COUNT / Math.max(1, columnIndexes.size()));
+        batchRowCount = Math.min(pageCount * PageCodec.PAGE_ROW_COUNT, FIXED_WIDTH_BATCH_ROW_COUNT);
     }
 
     public List<ColumnType> getColumnTypes() {
