@@ -66,6 +66,11 @@ public final class Forecaster {
                     TailResiduals.readWindow(model, values, values.getRowCount(), model.lastResiduals())
                             .estimateVariance(MAX_STEP_COUNT));
         }
+        return values.callWithMemory(
+                "a Kalman filter", estimateFilterBytes(model, series), () -> filterToEnd(model, series));
+    }
+
+    private static EndState filterToEnd(FittedModel model, TimedSeries series) {
         RecentReadings recent = RecentReadings.readEnd(series, model);
         if (!recent.hasGaps()) {
             return new EndState(

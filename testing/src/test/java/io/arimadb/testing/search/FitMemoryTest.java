@@ -54,6 +54,18 @@ class FitMemoryTest {
         assertThat(fit.chunkCount()).isGreaterThan(16);
     }
 
+    @Test
+    void filtersAfterARecentOutageFinish() throws SQLException {
+        List<String> statements = List.of(
+                "SELECT * FROM arima_generate('%s', 20160, ar => ARRAY[0.5], shape => 'load')",
+                "DELETE FROM %s WHERE ts >= 18384 AND ts < 20112");
+
+        List<Fit> fits = runSearches(80_000, statements, List.of("(0..7,0,0)(0..1,1,0)[2016]"))
+                .getFirst();
+
+        assertThat(fits).hasSize(16).allMatch(fit -> fit.error() == null);
+    }
+
     private static List<List<Fit>> runSearches(int chunkRows, List<String> orderLists) throws SQLException {
         return runSearches(
                 chunkRows,
