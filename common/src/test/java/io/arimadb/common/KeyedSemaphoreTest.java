@@ -41,7 +41,7 @@ class KeyedSemaphoreTest {
 
         assertThatThrownBy(() -> callWithPermit("ann", () -> {
                     thread.start();
-                    await().until(() -> thread.getState() == Thread.State.WAITING);
+                    await().atMost(Duration.ofMinutes(2)).until(() -> thread.getState() == Thread.State.WAITING);
                     thread.interrupt();
                     return Blocking.await(queued);
                 }))

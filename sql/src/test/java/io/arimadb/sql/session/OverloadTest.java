@@ -89,9 +89,11 @@ class OverloadTest extends SqlTestBase {
                 .collect(joining(",", "INSERT INTO t VALUES ", ""));
         FutureTask<Integer> queued = new FutureTask<>(() -> execute(analyst, insert));
         try (var _ = fillShare()) {
-            execute(analyst, "SET statement_timeout = 100");
-            assertSqlError("57014", () -> execute(analyst, insert));
-            execute(analyst, "RESET statement_timeout");
+            // A connection of its own has the timeout, so no other statement runs under it.
+            try (Connection timed = cluster.connectAnalyst(cluster.getPort(), USER)) {
+                execute(timed, "SET statement_timeout = 100");
+                assertSqlError("57014", () -> execute(timed, insert));
+            }
             assertThat(execute(insert)).isEqualTo(5000);
             Thread.startVirtualThread(queued);
             await().atMost(TIMEOUT).until(() -> budget.getWaitingCount() == 1);

@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -59,10 +60,12 @@ class SearchRecoveryTest {
 
     @Test
     void searchFinishesWhenChunksExceedMemoryAndFailsWithItsReasonWithoutWorkers() throws Exception {
+        // Only the search that must time out gets the short timeout.
+        var coordinatorOptions = new AtomicReference<List<String>>(List.of());
         var settings = new TestLaunchSettings() {
             @Override
             public List<String> getCommandOptions(NodeSpec node) {
-                return List.of(node.role() == Role.WORKER ? "--memory-budget=100K" : "--fit-wait-timeout=5");
+                return node.role() == Role.WORKER ? List.of("--memory-budget=100K") : coordinatorOptions.get();
             }
         };
         try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, CHUNK_ROWS), settings);
@@ -77,8 +80,14 @@ class SearchRecoveryTest {
             assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0/chunks"))
                     .doesNotExist();
 
+            coordinatorOptions.set(List.of("--fit-wait-timeout=5"));
+            cluster.getCoordinators().getFirst().kill();
+            cluster.startStoppedNodes();
             cluster.getWorkers().getFirst().kill();
-            assertThat(session.runSearch("(1,1,1)").getFirst().error()).contains("timed out", "0 live workers");
+            try (var newSession = new SearchSession(cluster.connect(), "series")) {
+                assertThat(newSession.runSearch("(1,1,1)").getFirst().error())
+                        .contains("timed out after waiting 5 s", "0 live workers");
+            }
         }
     }
 
