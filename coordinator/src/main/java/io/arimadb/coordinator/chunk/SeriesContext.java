@@ -43,6 +43,11 @@ public final class SeriesContext {
         phaseListener.accept(newPhase);
     }
 
+    /** Shows a wait for the coordinator's memory in place of the current phase, while {@code isWaiting}. */
+    public void setWaitingForMemory(boolean isWaiting) {
+        phaseListener.accept(isWaiting ? SeriesPhase.Step.WAITING_FOR_MEMORY : phase);
+    }
+
     /** Returns the policy for an operation that may have to wait for workers. The phase shows what it waits for. */
     public RetryPolicy getRetryPolicy() {
         return RetryPolicy.withBackoff(ArimadbException::isRetryable, waitTimeout)

@@ -72,10 +72,9 @@ final class Analysis {
             }
             // Opening a series waits for memory, so no other may be open meanwhile.
             long fittedRowCount = request.hasBacktest() ? countFittedRows(table) : 0;
-            try (TableSeries series =
-                    openSeries(table, selection.series().keyRange().lastKey())) {
-                return analyzeSeries(table, series, fittedRowCount, blockReserver);
-            }
+            return TableSeries.callWithSeries(
+                    () -> openSeries(table, selection.series().keyRange().lastKey()),
+                    series -> analyzeSeries(table, series, fittedRowCount, blockReserver));
         } catch (ArimadbException e) {
             if (request.hasFit() && ROW_OPTION.matcher(e.getMessage()).find()) {
                 throw new ArimadbException(

@@ -2,13 +2,16 @@ package io.arimadb.coordinator.fit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitPhase;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -17,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
@@ -44,16 +48,19 @@ final class FitGroup {
      * @param seriesOpener takes the series' phase listener
      */
     void runFits(Function<Consumer<SeriesPhase>, TableSeries> seriesOpener) {
-        // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
-        try (TableSeries series = seriesOpener.apply(phase -> seriesPhase = phase);
-                ExecutorService threads = Executors.newThreadPerTaskExecutor(
-                        Thread.ofPlatform().daemon().name("fit").factory())) {
-            List<Runnable> tasks = Stream.generate(() -> createFitTask(series))
-                    .limit(getThreadCount())
-                    .toList();
-            tasks.forEach(threads::execute);
+        try {
+            Optional<Supplier<TableSeries>> opener =
+                    Optional.of(() -> seriesOpener.apply(phase -> seriesPhase = phase));
+            while (opener.isPresent()
+                    && !unstartedFits.isEmpty()
+                    && !Thread.currentThread().isInterrupted()) {
+                try (TableSeries series = opener.get().get()) {
+                    runThreads(series);
+                    opener = series.findReopener();
+                }
+            }
         } catch (RuntimeException | Error e) {
-            finishUnstartedFits(fit -> fit.createFailure(e));
+            finishUnstartedFits(fit -> Optional.of(fit.createFailure(e)));
         }
     }
 
@@ -71,6 +78,17 @@ final class FitGroup {
         }
     }
 
+    private void runThreads(TableSeries series) {
+        // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
+        try (ExecutorService threads = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().daemon().name("fit").factory())) {
+            List<Runnable> tasks = Stream.generate(() -> createFitTask(series))
+                    .limit(getThreadCount())
+                    .toList();
+            tasks.forEach(threads::execute);
+        }
+    }
+
     private Runnable createFitTask(TableSeries series) {
         AtomicReference<RunningFit> currentFit = new AtomicReference<>();
         TableSeries handle =
@@ -79,18 +97,27 @@ final class FitGroup {
             try (handle) {
                 finishUnstartedFits(fit -> {
                     currentFit.set(fit);
-                    return fit.fitModel(handle, estimator);
+                    FitOutcome outcome = fit.fitModel(handle, estimator);
+                    boolean needsMemory = outcome.getErrorCode().equals(ErrorCode.OUT_OF_MEMORY.name())
+                            && handle.findReopener().isPresent();
+                    return needsMemory ? Optional.empty() : Optional.of(outcome);
                 });
             }
         };
     }
 
-    private void finishUnstartedFits(Function<RunningFit, FitOutcome> action) {
+    /** Stops at the first fit for which {@code action} has no outcome. That fit queues again. */
+    private void finishUnstartedFits(Function<RunningFit, Optional<FitOutcome>> action) {
         RunningFit fit;
         while (!Thread.currentThread().isInterrupted() && (fit = unstartedFits.poll()) != null) {
-            FitOutcome outcome = action.apply(fit);
+            Optional<FitOutcome> outcome = action.apply(fit);
+            if (outcome.isEmpty()) {
+                fit.onPhase(FitPhase.QUEUED);
+                unstartedFits.add(fit);
+                return;
+            }
             unfinishedCount.decrementAndGet();
-            outcomeListener.accept(outcome);
+            outcomeListener.accept(outcome.get());
         }
     }
 }

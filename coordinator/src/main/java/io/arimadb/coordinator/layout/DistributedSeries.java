@@ -22,6 +22,7 @@ import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -36,6 +37,7 @@ final class DistributedSeries implements TableSeries {
 
     private final Consumer<PassReport> reportListener;
     private final Runnable closeAction;
+    private final Supplier<Optional<Supplier<TableSeries>>> reopenerFinder;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** What a series has in common with the handles from {@link #observe}. */
@@ -46,7 +48,9 @@ final class DistributedSeries implements TableSeries {
             Function<GapFill, Shared> views,
             Shared shared,
             Consumer<PassReport> reportListener,
-            Runnable closeAction) {
+            Runnable closeAction,
+            Supplier<Optional<Supplier<TableSeries>>> reopenerFinder) {
+        this.reopenerFinder = reopenerFinder;
         this.assembler = assembler;
         this.views = views;
         this.shared = shared;
@@ -57,20 +61,24 @@ final class DistributedSeries implements TableSeries {
 
     /** Returns the rows that the assembler's plan gives the estimator. */
     static DistributedSeries create(
-            SeriesAssembler assembler, Function<ChunkSequence, Shared> sharedFactory, Runnable closeAction) {
+            SeriesAssembler assembler,
+            Function<ChunkSequence, Shared> sharedFactory,
+            Runnable closeAction,
+            Supplier<Optional<Supplier<TableSeries>>> reopenerFinder) {
 
         Map<GapFill, Memo<Shared>> memos = new ConcurrentHashMap<>();
         Function<GapFill, Shared> views = fill -> memos.computeIfAbsent(fill, _ -> new Memo<>())
                 .get(() -> sharedFactory.apply(assembler.createSequence(fill)));
         Shared shared =
                 sharedFactory.apply(assembler.createSequence(assembler.getPlan().fill()));
-        return new DistributedSeries(assembler, views, shared, _ -> {}, closeAction);
+        return new DistributedSeries(assembler, views, shared, _ -> {}, closeAction, reopenerFinder);
     }
 
     @Override
     public DistributedSeries observe(Consumer<PassReport> listener) {
         shared.batcher.addParticipant();
-        return new DistributedSeries(assembler, views, shared, listener, shared.batcher::removeParticipant);
+        return new DistributedSeries(
+                assembler, views, shared, listener, shared.batcher::removeParticipant, reopenerFinder);
     }
 
     @Override
@@ -152,6 +160,11 @@ final class DistributedSeries implements TableSeries {
         return createView(GapFill.createMarking(period));
     }
 
+    @Override
+    public Optional<Supplier<TableSeries>> findReopener() {
+        return reopenerFinder.get();
+    }
+
     private TaskResult runSummaryTask(PassTask task) {
         BudgetedCache cache = shared.memory.getSharedCache();
         PassRunner.PassResult result = task.task() instanceof SummaryTask summary && summary.format() != null
@@ -162,7 +175,7 @@ final class DistributedSeries implements TableSeries {
     }
 
     private DistributedSeries createView(GapFill fill) {
-        return new DistributedSeries(assembler, views, views.apply(fill), _ -> {}, () -> {});
+        return new DistributedSeries(assembler, views, views.apply(fill), _ -> {}, () -> {}, reopenerFinder);
     }
 
     @Override

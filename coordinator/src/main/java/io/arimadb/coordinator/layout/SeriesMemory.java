@@ -1,114 +1,121 @@
 package io.arimadb.coordinator.layout;
 
-import com.google.common.collect.Comparators;
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
-import io.arimadb.common.KeyedSemaphore;
-import io.arimadb.common.Memo;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.MemoryBudget.Reservation;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.layout.SeriesLedger.Account;
+import io.arimadb.coordinator.layout.SeriesLedger.Demand;
+import io.arimadb.coordinator.layout.SeriesLedger.Statistic;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.summary.SeriesSummary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one open series takes of the coordinator's memory budget (journal/fit-memory.md). Thread-safe.
  *
  * <p><i>Held</i> memory, the chunks' records and the statistics, is reserved until the series is closed. <i>Transient</i>
- * memory is reserved for one step that waits for no other memory. The two have separate shares, apart from that of the owner's sessions,
- * so neither waits for an open transaction, and a step never waits for
- * memory that only the end of its own search would release.
+ * memory is reserved for one step, which waits for no other memory and for no other thread's statistic. A series never waits
+ * for what other series hold: if the {@link SeriesLedger} refuses it, the call fails, and the series must be closed and
+ * admitted again with its {@link #findUnmetDemand}.
  */
 final class SeriesMemory implements AutoCloseable {
+    private static final long MIB = 1 << 20;
+
     /** A chunk's entry in the registry, its description and its elements in a sequence. */
     private static final long HELD_BYTES_PER_CHUNK = 3072;
 
     /** Smaller steps must not queue behind large ones, so they are charged without waiting. */
-    private static final long MIN_QUEUED_BYTES = 1 << 20;
+    private static final long MIN_QUEUED_BYTES = MIB;
 
-    /** Queued work waits only for work that is running, so this is a safeguard. */
-    private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
+    /** The part of {@link #smallStepPeak} that stays reserved between steps. */
+    private static final long MAX_IDLE_PEAK_BYTES = 16 << 10;
 
-    /** A step above {@link #getMaxStepBytes} may not fit beside its own series and the caches, however long it waits. */
-    private static final Duration MAX_LARGE_STEP_TIMEOUT = Duration.ofSeconds(30);
+    /** The admitted series end by timeouts of their own, so this is a safeguard. */
+    private static final Duration ADMISSION_TIMEOUT = Duration.ofHours(1);
 
     private static final Duration ADMISSION_POLL_INTERVAL = Duration.ofMillis(20);
     private static final ScopedValue<Boolean> IN_STEP = ScopedValue.newInstance();
 
+    private final SeriesLedger ledger;
     private final MemoryBudget budget;
-    private final BudgetedCache cache;
     private final UserIdentity owner;
-    private final Duration growthTimeout;
-    private final Reservation held;
-    private final Map<Object, Memo<Object>> statistics = new ConcurrentHashMap<>();
-    private final Semaphore growthLock = new Semaphore(1);
+    private final Duration waitTimeout;
+    private final Consumer<Boolean> waitListener;
+    private final Map<Object, Object> statistics = new ConcurrentHashMap<>();
     private final AtomicLong smallStepBytes = new AtomicLong();
-    /** Keeps the peak of {@link #smallStepBytes}, so that a fit's thousands of steps rarely take the budget's lock. */
+    /** Keeps a low peak of {@link #smallStepBytes}, so that a fit's thousands of steps rarely take the budget's lock. */
     private final Reservation smallStepPeak;
 
-    private long usedBytes;
+    private volatile @Nullable Account account;
+    private @Nullable Demand unmetDemand;
+    private int waitingCount;
+    private int runningStepCount;
+    private boolean isWaiting;
     private boolean isClosed;
 
     /**
-     * @param cache shares statistics between the searches of identical series
-     * @param growthTimeout how long an admitted series waits for more held memory before its fit fails
+     * @param waitTimeout how long an admitted series waits for memory while no step of any series runs
+     * @param waitListener told whether the series only waits for memory, at each change
      */
-    SeriesMemory(MemoryBudget budget, BudgetedCache cache, UserIdentity owner, Duration growthTimeout) {
-        this.budget = budget;
-        this.cache = cache;
+    SeriesMemory(SeriesLedger ledger, UserIdentity owner, Duration waitTimeout, Consumer<Boolean> waitListener) {
+        this.ledger = ledger;
+        this.budget = ledger.getBudget();
         this.owner = owner;
-        this.growthTimeout = growthTimeout;
-        held = budget.openReservation(new ShareKey(owner, "series"), "a series with its summaries");
+        this.waitTimeout = waitTimeout;
+        this.waitListener = waitListener;
         smallStepPeak = budget.openReservation("(small steps)", "the small steps of a series");
     }
 
     /**
-     * Waits, holding nothing, until the chunks and the longest summary fit in half of the owner's share. The other half is
-     * left to admitted series that turn out to need more.
+     * Waits, holding nothing, until the chunks and the longest summary fit.
      *
-     * @param queues has one permit for each owner. It admits an owner's series in order, or short ones would starve a long one
+     * @param unmet what an earlier attempt was refused, or {@link Demand#NONE}. Such a series has had its turn in the owner's
+     *     queue
      */
-    void waitForAdmission(KeyedSemaphore<UserIdentity> queues, long rowCount, int chunkCount, Runnable waitListener) {
-        long expectedBytes = chunkCount * HELD_BYTES_PER_CHUNK
-                + SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()));
-        long byteCount = Math.min(expectedBytes, getMaxStepBytes());
-        long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT.toNanos();
-        Semaphore queue = queues.getSemaphore(owner);
-        if (queue.availablePermits() == 0) {
-            waitListener.run();
-        }
-        Blocking.acquire(queue, 1);
-        try {
-            while (!held.tryResize(byteCount)) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    held.resize(byteCount, Duration.ZERO);
-                }
-                waitListener.run();
-                Blocking.sleep(ADMISSION_POLL_INTERVAL);
-            }
-        } finally {
-            queue.release();
-        }
-    }
-
-    void holdChunks(int chunkCount) {
-        holdBytes(chunkCount * HELD_BYTES_PER_CHUNK);
+    void waitForAdmission(long rowCount, int chunkCount, Demand unmet) {
+        long chunkBytes = chunkCount * HELD_BYTES_PER_CHUNK;
+        checkDemand(new Demand(chunkBytes, 0));
+        long summaryBytes = SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()));
+        long expectedBytes = Math.min(chunkBytes + summaryBytes, getMaxStepBytes());
+        // The added half bounds the number of attempts.
+        long grownBytes =
+                Math.min(unmet.heldBytes() + unmet.heldBytes() / 2, ledger.getMaxHeldBytes(unmet.stepBytes()));
+        boolean isRequeued = !unmet.equals(Demand.NONE);
+        Demand demand = new Demand(Math.max(chunkBytes, isRequeued ? grownBytes : expectedBytes), unmet.stepBytes());
+        Semaphore queue = isRequeued ? new Semaphore(1) : ledger.getAdmissionQueue(owner);
+        Supplier<Optional<Account>> admission = () -> ledger.openAccount(owner, chunkBytes, demand, isRequeued);
+        boolean isQueued = queue.availablePermits() == 0;
+        Supplier<Account> turn = () -> Blocking.callWithPermit(
+                queue, () -> admission.get().orElseGet(() -> callWhileWaiting(() -> pollAdmission(admission, demand))));
+        Account admitted = isQueued ? callWhileWaiting(turn) : turn.get();
+        account = admitted;
+        waitForBytes(admitted.reservation, demand.heldBytes());
     }
 
     /** Keeps the statistic until this series is closed, even if the shared cache evicts it. */
     Object getStatistic(SeriesVersion series, StatisticKey key, Supplier<?> computation) {
         Object sharedKey = new CacheKey(series, key);
-        return statistics.computeIfAbsent(sharedKey, _ -> new Memo<>()).get(() -> {
-            holdBytes(key.estimateBytes());
-            return cache.getValue(sharedKey, key.estimateBytes(), computation);
-        });
+        Object value = statistics.get(sharedKey);
+        if (value == null) {
+            value = loadStatistic(sharedKey, key.estimateBytes(), computation);
+            statistics.put(sharedKey, value);
+        }
+        return value;
     }
 
     /** Evicts the statistics of the series that can no longer be opened. */
@@ -119,12 +126,17 @@ final class SeriesMemory implements AutoCloseable {
     }
 
     BudgetedCache getSharedCache() {
-        return cache;
+        return ledger.getCache();
     }
 
-    /** Returns the size of a step that has room even while its owner's share of held memory is full. */
+    /** Returns the size of a step that has room whatever other series hold. */
     long getMaxStepBytes() {
-        return budget.getMaxShareBytes() / 4;
+        return ledger.getMaxStepBytes();
+    }
+
+    /** Returns what this series needs, if a call has failed with {@code OUT_OF_MEMORY} because of what others hold. */
+    synchronized Optional<Demand> findUnmetDemand() {
+        return Optional.ofNullable(unmetDemand);
     }
 
     /** Runs a step. A step inside another is covered by that one's reservation. */
@@ -135,10 +147,18 @@ final class SeriesMemory implements AutoCloseable {
         if (byteCount < MIN_QUEUED_BYTES) {
             return callSmallStep(byteCount, action);
         }
-        Duration timeout =
-                byteCount <= getMaxStepBytes() ? QUEUE_TIMEOUT : Comparators.min(growthTimeout, MAX_LARGE_STEP_TIMEOUT);
-        try (Reservation _ = budget.reserveBytes(new ShareKey(owner, "passes"), purpose, byteCount, timeout)) {
-            return ScopedValue.where(IN_STEP, true).call(action::get);
+        Account admitted = requireNonNull(account);
+        if (byteCount <= budget.getMaxShareBytes() && !ledger.allowStep(admitted, byteCount)) {
+            throw createRefusal(ledger.getDemand(admitted).combineWith(new Demand(0, byteCount)));
+        }
+        try (Reservation reservation = budget.openReservation(new ShareKey(owner, "passes"), purpose)) {
+            waitForBytes(reservation, byteCount);
+            addActivity(0, 1);
+            try {
+                return ledger.runStep(() -> ScopedValue.where(IN_STEP, true).call(action::get));
+            } finally {
+                addActivity(0, -1);
+            }
         }
     }
 
@@ -146,37 +166,135 @@ final class SeriesMemory implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         statistics.clear();
-        held.close();
+        Optional.ofNullable(account).ifPresent(ledger::closeAccount);
         smallStepPeak.close();
+    }
+
+    private Account pollAdmission(Supplier<Optional<Account>> admission, Demand demand) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            Blocking.sleep(ADMISSION_POLL_INTERVAL);
+            Optional<Account> admitted = admission.get();
+            if (admitted.isPresent()) {
+                return admitted.get();
+            }
+            long nowNanos = System.nanoTime();
+            if (Math.min(nowNanos - startNanos, nowNanos - ledger.getProgressNanos()) > ADMISSION_TIMEOUT.toNanos()) {
+                throw new ArimadbException(
+                        ErrorCode.OUT_OF_MEMORY,
+                        "%s, but other series have held the memory budget of %d MiB for %d minutes; retry later"
+                                .formatted(
+                                        describeDemand(demand),
+                                        budget.getCapacityBytes() / MIB,
+                                        ADMISSION_TIMEOUT.toMinutes()));
+            }
+        }
+    }
+
+    private Object loadStatistic(Object key, long byteCount, Supplier<?> computation) {
+        Account admitted = requireNonNull(account);
+        Statistic statistic = ledger.holdStatistic(admitted, key, byteCount).orElseThrow(() -> {
+            Demand demand = ledger.getDemand(admitted);
+            return createRefusal(new Demand(demand.heldBytes() + byteCount, demand.stepBytes()));
+        });
+        if (IN_STEP.isBound()) {
+            // The thread that computes the statistic may be waiting for this step's memory.
+            ledger.reserveStatistic(statistic, ledger.openReservation(owner));
+            Object value = statistic
+                    .value
+                    .findValue()
+                    .or(() -> getSharedCache().findValue(key))
+                    .orElseGet(computation);
+            statistic.value.setValue(value);
+            getSharedCache().putValue(key, byteCount, value);
+            return value;
+        }
+        return statistic.value.get(() -> {
+            try (Reservation missing = ledger.openReservation(owner)) {
+                waitForBytes(missing, byteCount - statistic.reservation.getByteCount());
+                ledger.reserveStatistic(statistic, missing);
+            }
+            return getSharedCache().getValue(key, byteCount, computation);
+        });
+    }
+
+    /** Records {@code demand} for the next admission, or throws if it can never be met. */
+    private synchronized ArimadbException createRefusal(Demand demand) {
+        if (isClosed) {
+            return new ArimadbException(ErrorCode.QUERY_CANCELED, "the series has been closed");
+        }
+        Demand total = findUnmetDemand().map(demand::combineWith).orElse(demand);
+        checkDemand(total);
+        unmetDemand = total;
+        return new ArimadbException(
+                ErrorCode.OUT_OF_MEMORY,
+                "%s, which other series hold of the memory budget of %d MiB"
+                        .formatted(describeDemand(total), budget.getCapacityBytes() / MIB));
+    }
+
+    private void checkDemand(Demand demand) {
+        long maxBytes = ledger.getMaxHeldBytes(demand.stepBytes());
+        if (demand.heldBytes() > maxBytes) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "%s, but it is limited to %d MiB of the memory budget of %d MiB; search fewer differencings at once, or give the coordinator a larger heap"
+                            .formatted(
+                                    describeDemand(demand),
+                                    Math.max(0, maxBytes) / MIB,
+                                    budget.getCapacityBytes() / MIB));
+        }
+    }
+
+    private static String describeDemand(Demand demand) {
+        return "a series with its summaries needs %d MiB, beside %d MiB for its largest step"
+                .formatted(Math.ceilDiv(demand.heldBytes(), MIB), Math.ceilDiv(demand.stepBytes(), MIB));
+    }
+
+    /** The ledger has granted the bytes, so only running steps, caches and sessions can hold them. */
+    private void waitForBytes(Reservation reservation, long byteCount) {
+        if (!reservation.tryResizeInShare(byteCount)) {
+            callWhileWaiting(() -> {
+                reservation.resize(byteCount, waitTimeout, ledger::getProgressNanos);
+                return reservation;
+            });
+        }
+    }
+
+    private <T> T callWhileWaiting(Supplier<T> wait) {
+        addActivity(1, 0);
+        try {
+            return wait.get();
+        } finally {
+            addActivity(-1, 0);
+        }
+    }
+
+    private synchronized void addActivity(int addedWaitingCount, int addedStepCount) {
+        waitingCount += addedWaitingCount;
+        runningStepCount += addedStepCount;
+        if (isWaiting != (waitingCount > 0 && runningStepCount == 0)) {
+            isWaiting = !isWaiting;
+            waitListener.accept(isWaiting);
+        }
     }
 
     private <T> T callSmallStep(long byteCount, Supplier<T> action) {
         long totalBytes = smallStepBytes.addAndGet(byteCount);
         try {
             if (totalBytes > smallStepPeak.getByteCount()) {
-                raiseSmallStepPeak(totalBytes);
+                updateSmallStepPeak();
             }
             return action.get();
         } finally {
-            smallStepBytes.addAndGet(-byteCount);
-        }
-    }
-
-    private synchronized void raiseSmallStepPeak(long byteCount) {
-        if (!isClosed) {
-            smallStepPeak.forceResize(Math.max(byteCount, smallStepPeak.getByteCount()));
-        }
-    }
-
-    private void holdBytes(long byteCount) {
-        Blocking.acquire(growthLock, 1);
-        try {
-            if (usedBytes + byteCount > held.getByteCount()) {
-                held.resize(usedBytes + byteCount, growthTimeout);
+            if (smallStepBytes.addAndGet(-byteCount) == 0 && smallStepPeak.getByteCount() > MAX_IDLE_PEAK_BYTES) {
+                updateSmallStepPeak();
             }
-            usedBytes += byteCount;
-        } finally {
-            growthLock.release();
+        }
+    }
+
+    private synchronized void updateSmallStepPeak() {
+        if (!isClosed) {
+            smallStepPeak.forceResize(smallStepBytes.get());
         }
     }
 

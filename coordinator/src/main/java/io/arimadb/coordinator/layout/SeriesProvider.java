@@ -3,9 +3,7 @@ package io.arimadb.coordinator.layout;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
@@ -15,6 +13,7 @@ import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.chunk.SortedRanges;
+import io.arimadb.coordinator.layout.SeriesLedger.Demand;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
@@ -32,9 +31,8 @@ public final class SeriesProvider implements SeriesSource {
     private static final long MESSAGE_NANOS = 100_000;
     private static final Duration WORKER_JOIN_TIMEOUT = Duration.ofSeconds(20);
 
-    private final MemoryBudget budget;
+    private final SeriesLedger ledger;
     private final BudgetedCache statistics;
-    private final KeyedSemaphore<UserIdentity> admissionQueues = new KeyedSemaphore<>(1);
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final ChunkDispatcher dispatcher;
@@ -52,26 +50,22 @@ public final class SeriesProvider implements SeriesSource {
         this.plans = plans;
         this.epoch = epoch;
         startNanos = cluster.getScheduler().getClock().getNanos();
-        this.budget = budget;
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
 
+        ledger = new SeriesLedger(budget, statistics);
         registry = new ChunkRegistry(cluster.catalog(), budget);
         dispatcher = new ChunkDispatcher(cluster, registry, sortedRanges);
 
-        maintenance = new ChunkMaintenance(
-                cluster, registry, sortedRanges, () -> SeriesMemory.removeObsoleteStatistics(statistics));
+        maintenance = new ChunkMaintenance(cluster, registry, sortedRanges, () -> {
+            SeriesMemory.removeObsoleteStatistics(statistics);
+            plans.removeDroppedTables();
+        });
     }
 
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
     @Override
     public TableSeries open(SeriesRequest request) {
-        SeriesMemory memory = new SeriesMemory(budget, statistics, request.owner(), request.waitTimeout());
-        try {
-            return openLayout(request, memory);
-        } catch (RuntimeException e) {
-            memory.close();
-            throw e;
-        }
+        return openWithDemand(request, Demand.NONE);
     }
 
     @Override
@@ -92,18 +86,25 @@ public final class SeriesProvider implements SeriesSource {
         statistics.close();
     }
 
-    private TableSeries openLayout(SeriesRequest request, SeriesMemory memory) {
+    private TableSeries openWithDemand(SeriesRequest request, Demand unmetDemand) {
         SeriesContext context =
                 new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
+        SeriesMemory memory =
+                new SeriesMemory(ledger, request.owner(), request.waitTimeout(), context::setWaitingForMemory);
+        try {
+            return openLayout(request, context, memory, unmetDemand);
+        } catch (RuntimeException e) {
+            memory.close();
+            return openWithDemand(request, memory.findUnmetDemand().orElseThrow(() -> e));
+        }
+    }
+
+    private TableSeries openLayout(
+            SeriesRequest request, SeriesContext context, SeriesMemory memory, Demand unmetDemand) {
         context.startPhase(SeriesPhase.Step.PLANNING);
         List<CountedInterval> intervals = planIntervals(context, request);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
-        memory.waitForAdmission(
-                admissionQueues,
-                rowCount,
-                intervals.size(),
-                () -> context.startPhase(SeriesPhase.Step.WAITING_FOR_MEMORY));
-        memory.holdChunks(intervals.size());
+        memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);
         maintenance.awaitInventory();
@@ -126,7 +127,8 @@ public final class SeriesProvider implements SeriesSource {
                         registry.releaseChunks(chunks);
                         closeAction.run();
                         memory.close();
-                    });
+                    },
+                    () -> memory.findUnmetDemand().map(demand -> () -> openWithDemand(request, demand)));
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);
             closeAction.run();

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.ChunkTask;
@@ -7,7 +9,9 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A series that was read from a table snapshot. Its rows are those that the estimator sees. It holds resources until it is closed. */
@@ -34,6 +38,28 @@ public interface TableSeries extends ChunkedSeries, TimedSeries, AutoCloseable {
     @Override
     TableSeries markGaps(int period);
 
+    /**
+     * Returns how to open this series again with more memory, if a call on it has failed with {@code OUT_OF_MEMORY} because
+     * of what other series hold. It must be closed first.
+     */
+    Optional<Supplier<TableSeries>> findReopener();
+
     @Override
     void close();
+
+    /** Applies the repeatable {@code action} to the series of {@code opener}, which queues again whenever it cannot grow. */
+    static <T> T callWithSeries(Supplier<TableSeries> opener, Function<TableSeries, T> action) {
+        Supplier<TableSeries> nextOpener = opener;
+        while (true) {
+            try (TableSeries series = nextOpener.get()) {
+                try {
+                    return action.apply(series);
+                } catch (ArimadbException e) {
+                    nextOpener = series.findReopener()
+                            .filter(_ -> e.getCode() == ErrorCode.OUT_OF_MEMORY)
+                            .orElseThrow(() -> e);
+                }
+            }
+        }
+    }
 }

@@ -26,6 +26,7 @@ import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -200,6 +201,11 @@ final class LocalSeriesSource implements SeriesSource {
         @Override
         public TableSeries markGaps(int period) {
             return this;
+        }
+
+        @Override
+        public Optional<Supplier<TableSeries>> findReopener() {
+            return Optional.empty();
         }
 
         @Override

@@ -3,8 +3,9 @@ package io.arimadb.coordinator.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
-import io.arimadb.common.KeyedSemaphore;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
@@ -12,11 +13,14 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.layout.SeriesLedger.Demand;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class SeriesMemoryTest {
@@ -26,7 +30,7 @@ class SeriesMemoryTest {
     private final MemoryBudget budget = new MemoryBudget(180 * MIB);
     private final BudgetedCache cache = new BudgetedCache(budget, "summaries", 10 * MIB);
 
-    private final KeyedSemaphore<UserIdentity> queues = new KeyedSemaphore<>(1);
+    private final SeriesLedger ledger = new SeriesLedger(budget, cache);
 
     private record Key(long estimateBytes) implements StatisticKey {}
 
@@ -87,6 +91,7 @@ class SeriesMemoryTest {
         memory.getStatistic(prefix, new Key(MIB), () -> 1);
         memory.getStatistic(whole, new Key(MIB), () -> 1);
 
+        memory.close();
         registry.releaseChunks(chunks.subList(1, 2));
         SeriesMemory.removeObsoleteStatistics(cache);
 
@@ -101,7 +106,8 @@ class SeriesMemoryTest {
         memory.getStatistic(createVersion(1), new Key(50 * MIB), () -> 1);
 
         assertThatThrownBy(() -> memory.callWithMemory("a step", 100 * MIB, () -> 1))
-                .hasMessageContainingAll("a step needs 100 MiB", "limited to 86 MiB");
+                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+                .hasMessageContainingAll("needs 50 MiB, beside 100 MiB for its largest step", "limited to 30 MiB");
     }
 
     @Test
@@ -133,21 +139,111 @@ class SeriesMemoryTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void seriesOfManyOwnersLeaveRoomForAStep() {
+        List<SeriesMemory> admitted = new ArrayList<>();
+        for (int index = 0; index < 40; index++) {
+            SeriesMemory memory =
+                    createMemory("analyst" + index, _ -> Thread.currentThread().interrupt());
+            try {
+                memory.waitForAdmission(index < 20 ? LONG_ROW_COUNT : 30_000, 1, Demand.NONE);
+                admitted.add(memory);
+            } catch (ArimadbException e) {
+                assertThat(e.getCode()).isEqualTo(ErrorCode.QUERY_CANCELED);
+                assertThat(Thread.interrupted()).isTrue();
+            }
+        }
+
+        assertThat(admitted)
+                .hasSizeBetween(10, 39)
+                .allMatch(memory -> memory.callWithMemory("a step", memory.getMaxStepBytes(), () -> true));
+    }
+
+    @Test
+    void sharedStatisticIsChargedOnceUntilItsLastSeriesCloses() {
+        SeriesMemory first = createMemory("ann");
+        SeriesMemory second = createMemory("bob");
+        first.getStatistic(createVersion(1), new Key(80 * MIB), () -> 1);
+
+        assertThat(second.getStatistic(createVersion(1), new Key(80 * MIB), () -> 2))
+                .isEqualTo(1);
+        assertThat(budget.getReservedBytes()).isEqualTo(80 * MIB);
+        first.close();
+        assertThat(budget.getReservedBytes()).isEqualTo(80 * MIB);
+        second.close();
+        assertThat(budget.getReservedBytes()).isZero();
+        assertThatThrownBy(() -> second.getStatistic(createVersion(2), new Key(MIB), () -> 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.QUERY_CANCELED);
+    }
+
+    @Test
+    void seriesThatCannotGrowIsAdmittedAgainWithItsDemand() {
+        SeriesMemory first = createMemory("ann");
+        SeriesMemory second = createMemory("bob");
+        first.getStatistic(createVersion(1), new Key(60 * MIB), () -> 1);
+        second.getStatistic(createVersion(2), new Key(40 * MIB), () -> 1);
+        assertThatThrownBy(() -> second.getStatistic(createVersion(3), new Key(40 * MIB), () -> 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        assertThatThrownBy(() -> second.callWithMemory("a step", 60 * MIB, () -> 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        assertThat(second.findUnmetDemand()).contains(new Demand(80 * MIB, 60 * MIB));
+        second.close();
+
+        SeriesMemory requeued = createMemory("bob", _ -> first.close());
+        requeued.waitForAdmission(0, 0, second.findUnmetDemand().orElseThrow());
+
+        requeued.getStatistic(createVersion(2), new Key(40 * MIB), () -> 1);
+        requeued.getStatistic(createVersion(3), new Key(40 * MIB), () -> 1);
+        assertThat(requeued.callWithMemory("a step", 60 * MIB, budget::getReservedBytes))
+                .isEqualTo(150 * MIB);
+    }
+
+    @Test
+    void stepDoesNotWaitForAStatisticOfAnotherThread() {
+        SeriesMemory memory = createMemory("ann");
+        Key key = new Key(MIB);
+
+        Object value = memory.getStatistic(
+                createVersion(1),
+                key,
+                () -> CompletableFuture.supplyAsync(
+                                () -> memory.callWithMemory(
+                                        "a step", 2 * MIB, () -> memory.getStatistic(createVersion(1), key, () -> 1)),
+                                Thread::startVirtualThread)
+                        .join());
+
+        assertThat(value).isEqualTo(1);
+    }
+
+    @Test
+    void stepShowsItsWaitAndTimesOutWhileNoOtherStepRuns() {
+        List<Boolean> waitStates = new ArrayList<>();
+        SeriesMemory memory = createMemory("ann", waitStates::add);
+        memory.waitForAdmission(0, 0, Demand.NONE);
+        budget.chargeBytes("bob", "a test", 170 * MIB);
+
+        assertThatThrownBy(() -> memory.callWithMemory("a step", 20 * MIB, () -> 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY)
+                .hasMessageContainingAll("a step needs 20 MiB", "memory budget of 180 MiB");
+        assertThat(waitStates).containsExactly(true, false);
+        assertThat(memory.findUnmetDemand()).isEmpty();
+    }
+
     /** Returns once the series is queued or admitted. */
     private CompletableFuture<?> startAdmission(String owner, long rowCount) {
         CompletableFuture<Boolean> queued = new CompletableFuture<>();
         CompletableFuture<?> admission = CompletableFuture.runAsync(
-                () -> createMemory(owner).waitForAdmission(queues, rowCount, 1, () -> queued.complete(true)),
+                () -> createMemory(owner, _ -> queued.complete(true)).waitForAdmission(rowCount, 1, Demand.NONE),
                 Thread::startVirtualThread);
         CompletableFuture.anyOf(queued, admission).join();
         return admission;
     }
 
     private SeriesMemory admitSeries(String owner, long rowCount) {
-        SeriesMemory memory = createMemory(owner);
-        memory.waitForAdmission(queues, rowCount, 1, () -> {
+        SeriesMemory memory = createMemory(owner, _ -> {
             throw new AssertionError("the series of " + owner + " was queued");
         });
+        memory.waitForAdmission(rowCount, 1, Demand.NONE);
         return memory;
     }
 
@@ -156,6 +252,12 @@ class SeriesMemoryTest {
     }
 
     private SeriesMemory createMemory(String owner) {
-        return new SeriesMemory(budget, cache, new UserIdentity(owner, 1), Duration.ZERO);
+        SeriesMemory memory = createMemory(owner, _ -> {});
+        memory.waitForAdmission(0, 0, Demand.NONE);
+        return memory;
+    }
+
+    private SeriesMemory createMemory(String owner, Consumer<Boolean> waitListener) {
+        return new SeriesMemory(ledger, new UserIdentity(owner, 1), Duration.ZERO, waitListener);
     }
 }

@@ -1,0 +1,254 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.KeyedSemaphore;
+import io.arimadb.common.Memo;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.MemoryBudget.Reservation;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Accounts for what all open series hold until they are closed, and keeps one invariant: <em>the held bytes leave room for
+ * the largest step of any open series</em>. A step therefore waits only for running steps, caches and sessions. The ledger
+ * never blocks; it grants or refuses (journal/bug-analysts-deadlock.md). Thread-safe.
+ */
+final class SeriesLedger {
+    private final MemoryBudget budget;
+    private final BudgetedCache cache;
+    private final KeyedSemaphore<UserIdentity> admissionQueues = new KeyedSemaphore<>(1);
+    private final Set<Account> accounts = new HashSet<>();
+    private final Map<Object, Statistic> statistics = new HashMap<>();
+    private final AtomicInteger runningStepCount = new AtomicInteger();
+    private volatile long lastProgressNanos = System.nanoTime();
+    /** Counts each statistic once. */
+    private long heldBytes;
+
+    /** What a series needs: {@code heldBytes} until it is closed, and room for a step of {@code stepBytes}. */
+    record Demand(long heldBytes, long stepBytes) {
+        static final Demand NONE = new Demand(0, 0);
+
+        Demand combineWith(Demand other) {
+            return new Demand(Math.max(heldBytes, other.heldBytes), Math.max(stepBytes, other.stepBytes));
+        }
+    }
+
+    /** A statistic that is kept while any open series has used it. */
+    static final class Statistic {
+        final Memo<Object> value = new Memo<>();
+        final Reservation reservation;
+        private final Object key;
+        private final long byteCount;
+        private int holderCount;
+
+        private Statistic(Object key, long byteCount, Reservation reservation) {
+            this.key = key;
+            this.byteCount = byteCount;
+            this.reservation = reservation;
+        }
+    }
+
+    /** One admitted series. */
+    static final class Account {
+        /** Covers the chunks' records and {@link #spareBytes}. */
+        final Reservation reservation;
+
+        private final UserIdentity owner;
+        private final List<Statistic> statistics = new ArrayList<>();
+        /** Its chunks' records and statistics, as if it shared none. */
+        private long usedBytes;
+        /** Granted at the admission, and not used yet. */
+        private long spareBytes;
+        /** Its part of the ledger's held bytes, besides statistics. */
+        private long ownBytes;
+
+        private long stepBytes;
+
+        private Account(UserIdentity owner, Reservation reservation) {
+            this.owner = owner;
+            this.reservation = reservation;
+        }
+    }
+
+    /** @param cache keeps statistics for later searches of identical series */
+    SeriesLedger(MemoryBudget budget, BudgetedCache cache) {
+        this.budget = budget;
+        this.cache = cache;
+    }
+
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    BudgetedCache getCache() {
+        return cache;
+    }
+
+    /** Returns one permit, which admits the series of {@code owner} in order, or short ones would starve a long one. */
+    Semaphore getAdmissionQueue(UserIdentity owner) {
+        return admissionQueues.getSemaphore(owner);
+    }
+
+    /** Returns the size of a step that has room without being part of a {@link Demand}. */
+    long getMaxStepBytes() {
+        return budget.getMaxShareBytes() / 4;
+    }
+
+    /** Returns the most that a series with steps of {@code stepBytes} can hold while no other is open; it may be negative. */
+    long getMaxHeldBytes(long stepBytes) {
+        return Math.min(budget.getMaxShareBytes(), budget.getCapacityBytes() - Math.ceilDiv(stepBytes, 2) * 3);
+    }
+
+    /**
+     * Admits a series if {@code demand} fits. A new one may fill half of what other owners have left, so that admitted
+     * series can grow, and one that {@code isRequeued} may take what a growing one may. The caller must then resize the
+     * account's reservation to the demand.
+     */
+    synchronized Optional<Account> openAccount(UserIdentity owner, long chunkBytes, Demand demand, boolean isRequeued) {
+        Account account = new Account(owner, openReservation(owner));
+        if (!canGrow(account, demand.heldBytes, demand.stepBytes, !isRequeued)) {
+            return Optional.empty();
+        }
+        account.usedBytes = chunkBytes;
+        account.spareBytes = demand.heldBytes - chunkBytes;
+        account.ownBytes = demand.heldBytes;
+        account.stepBytes = demand.stepBytes;
+        heldBytes += demand.heldBytes;
+        accounts.add(account);
+        return Optional.of(account);
+    }
+
+    /**
+     * Holds the statistic with {@code key} until {@code account} is closed, if it fits. The spare bytes pay for it first. The
+     * caller must then {@linkplain #reserveStatistic reserve} the rest.
+     */
+    synchronized Optional<Statistic> holdStatistic(Account account, Object key, long byteCount) {
+        Statistic statistic = statistics.get(key);
+        if (statistic != null && account.statistics.contains(statistic)) {
+            return Optional.of(statistic);
+        }
+        long paidBytes = Math.min(account.spareBytes, byteCount);
+        long addedBytes = (statistic == null ? byteCount : 0) - paidBytes;
+        if (!accounts.contains(account)
+                || (addedBytes > 0 && !canGrow(account, addedBytes, account.stepBytes, false))) {
+            return Optional.empty();
+        }
+        if (statistic == null) {
+            statistic = new Statistic(key, byteCount, openReservation(account.owner));
+            statistic.reservation.forceResize(paidBytes);
+            statistics.put(key, statistic);
+        }
+        statistic.holderCount++;
+        account.statistics.add(statistic);
+        account.usedBytes += byteCount;
+        account.spareBytes -= paidBytes;
+        account.ownBytes -= paidBytes;
+        account.reservation.shrinkTo(account.ownBytes);
+        heldBytes += addedBytes;
+        return Optional.of(statistic);
+    }
+
+    /** Moves the bytes of {@code reserved} to {@code statistic}, unless its last holder has been closed meanwhile. */
+    synchronized void reserveStatistic(Statistic statistic, Reservation reserved) {
+        if (statistic.holderCount > 0) {
+            statistic.reservation.forceResize(statistic.byteCount);
+        }
+        reserved.close();
+    }
+
+    /** Keeps room for a step of {@code byteCount} until {@code account} is closed, if the held bytes allow it. */
+    synchronized boolean allowStep(Account account, long byteCount) {
+        boolean isAllowed =
+                byteCount <= Math.max(account.stepBytes, getMaxStepBytes()) || canGrow(account, 0, byteCount, false);
+        if (isAllowed) {
+            account.stepBytes = Math.max(account.stepBytes, byteCount);
+        }
+        return isAllowed;
+    }
+
+    synchronized Demand getDemand(Account account) {
+        return new Demand(account.usedBytes, account.stepBytes);
+    }
+
+    synchronized void closeAccount(Account account) {
+        if (accounts.remove(account)) {
+            for (Statistic statistic : account.statistics) {
+                if (--statistic.holderCount == 0) {
+                    statistics.remove(statistic.key);
+                    heldBytes -= statistic.byteCount;
+                    statistic.reservation.close();
+                }
+            }
+            account.statistics.clear();
+            heldBytes -= account.ownBytes;
+            account.reservation.close();
+            lastProgressNanos = System.nanoTime();
+        }
+    }
+
+    /** Returns a reservation with a share of its own, since the ledger limits what an owner holds. */
+    Reservation openReservation(UserIdentity owner) {
+        Object user = new Object() {
+            @Override
+            public String toString() {
+                return owner + " (series)";
+            }
+        };
+        return budget.openReservation(user, "a series with its summaries");
+    }
+
+    /** Runs a step, which counts as progress while it runs, since its own waits have timeouts. */
+    <T> T runStep(Supplier<T> step) {
+        runningStepCount.incrementAndGet();
+        try {
+            return step.get();
+        } finally {
+            lastProgressNanos = System.nanoTime();
+            runningStepCount.decrementAndGet();
+        }
+    }
+
+    /** Returns the last {@link System#nanoTime} at which a step ran or a series was closed. */
+    long getProgressNanos() {
+        return runningStepCount.get() > 0 ? System.nanoTime() : lastProgressNanos;
+    }
+
+    /**
+     * Returns whether the invariant still holds after the addition, and the owner stays within a share of what the others
+     * have left. An owner's only admitted series may take all of that.
+     */
+    private boolean canGrow(Account account, long addedBytes, long stepBytes, boolean isNew) {
+        long largestStepBytes = Math.max(stepBytes, getMaxStepBytes());
+        long ownerBytes = 0;
+        int otherCount = 0;
+        int ownerCount = 0;
+        Set<Statistic> ownerStatistics = new HashSet<>();
+        for (Account other : accounts) {
+            largestStepBytes = Math.max(largestStepBytes, other.stepBytes);
+            otherCount += other == account ? 0 : 1;
+            if (other.owner.equals(account.owner)) {
+                ownerCount += other == account ? 0 : 1;
+                ownerBytes += other.ownBytes;
+                ownerStatistics.addAll(other.statistics);
+            }
+        }
+        if (otherCount == 0) {
+            return heldBytes + addedBytes <= getMaxHeldBytes(stepBytes);
+        }
+        ownerBytes += ownerStatistics.stream().mapToLong(held -> held.byteCount).sum();
+        // A sixteenth is left to what sessions keep while they are idle, such as prepared statements.
+        long limitBytes = budget.getCapacityBytes() / 16 * 15 - Math.ceilDiv(largestStepBytes, 2) * 3;
+        long availableBytes = limitBytes - (heldBytes - ownerBytes);
+        long shareBytes = isNew ? availableBytes / 2 : ownerCount > 0 ? availableBytes / 3 * 2 : availableBytes;
+        return ownerBytes + addedBytes <= (addedBytes == 0 ? availableBytes : shareBytes);
+    }
+}
