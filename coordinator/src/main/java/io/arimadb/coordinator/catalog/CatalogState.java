@@ -76,6 +76,14 @@ public final class CatalogState {
         return findUser(identity.name()).filter(_ -> users.hasUser(identity));
     }
 
+    /** Throws {@code INVALID_AUTHORIZATION_SPECIFICATION}, which ends a session, if {@code user} has been dropped. */
+    public void checkUserExists(UserIdentity user) {
+        if (findUser(user).isEmpty()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" was dropped".formatted(user.name()));
+        }
+    }
+
     /** Throws {@code INSUFFICIENT_PRIVILEGE} unless {@code actor} may drop {@code table}. A commit checks again. */
     public void checkOwner(UserIdentity actor, TableSnapshot table) {
         users.checkOwner(actor, users.getUser(table.owner()).identity(), "table \"" + table.name() + "\"");

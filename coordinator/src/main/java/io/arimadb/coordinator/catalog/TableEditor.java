@@ -33,8 +33,10 @@ final class TableEditor {
     /** By table name. A tombstone carries its commit order, so all those of a transaction can be applied at its end. */
     private final ListMultimap<String, Tombstone> pendingTombstones = ArrayListMultimap.create();
 
-    /** By table name, the keys that changed after the transaction's snapshot. */
-    private final Map<String, KeyRangeSet> changedKeysByTable = new HashMap<>();
+    /** By table name, the changes after the snapshot of the last checked statement. */
+    private final Map<String, Changes> changesByTable = new HashMap<>();
+
+    private record Changes(long snapshotVersion, KeyRangeSet keys) {}
 
     TableEditor(CatalogState previous, StateBuilder next) {
         this.previous = previous;
@@ -146,15 +148,17 @@ final class TableEditor {
         }
     }
 
-    private void checkRangeIsUnchanged(TableStatement delete) {
-        KeyRangeSet changedKeys = changedKeysByTable.computeIfAbsent(
-                delete.getTableName(),
-                name -> previous.getTable(name).getRangesChangedSince(delete.getSnapshotVersion()));
-        if (changedKeys.overlaps(BlockMessages.fromMessage(delete.getDelete()))) {
-            throw new ArimadbException(
-                    ErrorCode.SERIALIZATION_FAILURE,
-                    "a concurrent transaction wrote to table \"%s\" in a time range that this one deletes; nothing was changed, so retry"
-                            .formatted(delete.getTableName()));
+    private void checkRangeIsUnchanged(TableStatement removal) {
+        Changes changes = changesByTable.compute(
+                removal.getTableName(),
+                (name, cached) -> cached != null && cached.snapshotVersion() == removal.getSnapshotVersion()
+                        ? cached
+                        : new Changes(
+                                removal.getSnapshotVersion(),
+                                previous.getTable(name).getRangesChangedSince(removal.getSnapshotVersion())));
+        if (changes.keys()
+                .overlaps(removal.hasDelete() ? BlockMessages.fromMessage(removal.getDelete()) : KeyRange.ALL)) {
+            throw TableStatements.createConflictError(removal.getTableName());
         }
     }
 

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -42,11 +44,16 @@ public final class TableStatements {
         return startStatement(table).setDelete(BlockMessages.toMessage(range)).build();
     }
 
-    /** Like {@link #deleteRange(TableSnapshot, KeyRange)}, but fails if {@code range} changed after {@code snapshotVersion}, unless that is 0. */
-    public static TableStatement deleteRange(TableSnapshot table, KeyRange range, long snapshotVersion) {
-        return deleteRange(table, range).toBuilder()
-                .setSnapshotVersion(snapshotVersion)
-                .build();
+    /** Makes a delete, truncate or drop fail if the change log has one of its keys after {@code snapshotVersion}. */
+    public static TableStatement withSnapshotVersion(TableStatement removal, long snapshotVersion) {
+        return removal.toBuilder().setSnapshotVersion(snapshotVersion).build();
+    }
+
+    public static ArimadbException createConflictError(String tableName) {
+        return new ArimadbException(
+                ErrorCode.SERIALIZATION_FAILURE,
+                "a concurrent transaction wrote to table \"%s\" in a time range that this one deletes; nothing was changed, so retry"
+                        .formatted(tableName));
     }
 
     /** Only the table's owner and administrators may change its grants. A grant to the owner has no effect. */

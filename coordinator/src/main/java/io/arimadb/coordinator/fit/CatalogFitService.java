@@ -73,19 +73,7 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public long submitSearch(SearchRequest request) {
-        try {
-            // The state machine checks the table's id and pins its version, so the local state saves a round trip
-            // safely.
-            return submitSearch(request, catalog.getLocalState());
-        } catch (ArimadbException e) {
-            if (e.getCode().getCategory() != ErrorCode.Category.USER || e.getCode() == ErrorCode.QUERY_CANCELED) {
-                throw e;
-            }
-            return submitSearch(request, catalog.read());
-        }
-    }
-
-    private long submitSearch(SearchRequest request, CatalogState state) {
+        CatalogState state = catalog.read();
         Search search = Optional.ofNullable(request.requestId())
                 .flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId))
                 .orElseGet(() -> {
@@ -110,12 +98,8 @@ public final class CatalogFitService implements FitService {
     @Override
     public List<FitRow> waitForSearch(long searchId, Consumer<List<FitRow>> progressListener) {
         while (true) {
-            CatalogState state = catalog.waitUntil(
-                    candidate -> !candidate.getPinnedSnapshots().containsKey(searchId), PROGRESS_INTERVAL);
-            // A finished search never changes, so the local state is enough for it.
-            List<FitRow> rows = listSearchFits(
-                    state.findSearch(searchId).filter(Search::isFinished).isPresent() ? state : catalog.read(),
-                    searchId);
+            catalog.waitUntil(state -> !state.getPinnedSnapshots().containsKey(searchId), PROGRESS_INTERVAL);
+            List<FitRow> rows = getSearchFits(searchId);
             if (rows.stream().noneMatch(row -> row.status() == FitStatus.RUNNING)) {
                 return rows;
             }

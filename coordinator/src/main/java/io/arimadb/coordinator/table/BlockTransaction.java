@@ -3,8 +3,11 @@ package io.arimadb.coordinator.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -36,6 +39,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
@@ -52,6 +56,9 @@ final class BlockTransaction implements Transaction {
 
     /** An idle transaction keeps this much, so that a slow series of small statements does not cause a block for each. */
     private static final int MAX_IDLE_BUFFER_BYTES = 64 << 10;
+
+    /** A commit is sent again while nearby writes conflict with it in the change log, but not in their rows. */
+    private static final int MAX_COMMIT_ATTEMPT_COUNT = 20;
 
     private record Savepoint(int statementCount, List<BufferCopy> buffers) {}
 
@@ -70,6 +77,7 @@ final class BlockTransaction implements Transaction {
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final IdleMemoryReclaimer.Timer idleTimer;
+    private final Removals removals;
 
     private @Nullable HeldSnapshot snapshot;
     private @Nullable Long transactionId;
@@ -85,6 +93,7 @@ final class BlockTransaction implements Transaction {
         this.tables = tables;
         this.user = user;
         idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
+        removals = new Removals(tables.getPins(), this::hasSameRows);
     }
 
     @Override
@@ -94,14 +103,15 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void dropTable(String tableName) {
-        statements.add(TableStatements.dropTable(getOwnedRows(tableName).flush()));
+        TableSnapshot table = getOwnedRows(tableName).flush();
+        addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.dropTable(table)));
         pendingByTable.remove(tableName);
     }
 
     @Override
     public synchronized void truncateTable(String tableName) {
-        statements.add(TableStatements.truncateTable(
-                getPendingRows(tableName, Privilege.TRUNCATE).flush()));
+        TableSnapshot table = getPendingRows(tableName, Privilege.TRUNCATE).flush();
+        addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.truncateTable(table)));
     }
 
     @Override
@@ -138,15 +148,14 @@ final class BlockTransaction implements Transaction {
                 .filter(statement ->
                         !statement.hasDelete() || keys.overlaps(BlockMessages.fromMessage(statement.getDelete())))
                 .toList();
-        CatalogState state = snapshot != null ? snapshot.state() : catalog.read();
-        long snapshotVersion = snapshot != null && pending.table.id() != TableSnapshot.UNCOMMITTED_ID
-                ? state.getTable(tableName).version()
-                : 0;
+        CatalogState state = readSnapshot();
         try (SnapshotView view = createView(state.previewStatements(user, relevantStatements))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
-            keys.ranges()
-                    .forEach(range ->
-                            statements.add(TableStatements.deleteRange(pending.table, range, snapshotVersion)));
+            addRemoval(
+                    state,
+                    pending.table,
+                    keys,
+                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.table, range)));
             return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }
@@ -182,7 +191,14 @@ final class BlockTransaction implements Transaction {
         PendingRows pending = pendingByTable.get(tableName);
         return (pending != null && !pending.isEmpty())
                 || statements.stream()
-                        .anyMatch(statement -> statement.getTableName().equals(tableName));
+                        .anyMatch(statement -> statement.getTableName().equals(tableName)
+                                && !statement.hasGrant()
+                                && !statement.hasRevoke());
+    }
+
+    @Override
+    public synchronized boolean isEmpty() {
+        return statements.isEmpty() && pendingByTable.values().stream().allMatch(PendingRows::isEmpty);
     }
 
     @Override
@@ -232,6 +248,7 @@ final class BlockTransaction implements Transaction {
         pendingByTable.values().forEach(PendingRows::discard);
         pendingByTable.clear();
         statements.subList(savepoint.statementCount(), statements.size()).clear();
+        removals.truncateRemovals(savepoint.statementCount());
         savepoint.buffers().forEach(copy -> openPendingRows(copy.table()).append(copy.rows()));
         idleTimer.start();
     }
@@ -245,9 +262,30 @@ final class BlockTransaction implements Transaction {
     public synchronized void commit() {
         prepareCommit();
         if (!statements.isEmpty() || transactionId != null) {
-            catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
+            commitCheckedStatements();
         }
         markClosed();
+    }
+
+    @Override
+    public synchronized OptionalLong commitSingleRemoval() {
+        if (statements.isEmpty()) {
+            commit();
+            return OptionalLong.empty();
+        }
+        prepareCommit();
+        CommitObserver observer = new CommitObserver(getTransactionId());
+        try (var _ = catalog.addChangeListener(observer)) {
+            catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
+            observer.accept(catalog.getLocalState());
+        }
+        try {
+            return statements.getLast().hasDelete()
+                    ? recountRows(removals.findLastRemoval().orElseThrow(), observer)
+                    : OptionalLong.empty();
+        } finally {
+            markClosed();
+        }
     }
 
     @Override
@@ -300,6 +338,7 @@ final class BlockTransaction implements Transaction {
     private void markClosed() {
         isClosed = true;
         idleTimer.stop();
+        removals.close();
         if (snapshot != null) {
             snapshot.pins().close();
         }
@@ -315,7 +354,75 @@ final class BlockTransaction implements Transaction {
     }
 
     private CatalogState previewStatements() {
-        return (snapshot != null ? snapshot.state() : catalog.read()).previewStatements(user, statements);
+        return readSnapshot().previewStatements(user, statements);
+    }
+
+    /** Returns the committed state that a statement reads. */
+    private CatalogState readSnapshot() {
+        CatalogState state = catalog.read();
+        state.checkUserExists(user);
+        return snapshot != null ? snapshot.state() : state;
+    }
+
+    private void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, List<TableStatement> added) {
+        removals.addRemoval(state, table, keys, statements.size(), statements.size() + added.size());
+        statements.addAll(added);
+    }
+
+    /** A refused commit leaves the transaction open. */
+    private void commitCheckedStatements() {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                catalog.execute(CatalogCommands.commitTransaction(
+                        getTransactionId(), user, removals.addSnapshotVersions(statements)));
+                return;
+            } catch (ArimadbException e) {
+                if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE
+                        || attempt == MAX_COMMIT_ATTEMPT_COUNT
+                        || !removals.advanceRemovals(catalog.getLocalState())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private boolean hasSameRows(TableSnapshot first, TableSnapshot second, KeyRangeSet keys) {
+        try (SnapshotView view = createView(catalog.getLocalState())) {
+            TableReader firstReader = view.openReader(first, keys);
+            TableReader secondReader = view.openReader(second, keys);
+            return DeletionCounter.countRows(firstReader) == DeletionCounter.countRows(secondReader)
+                    && computeDigest(firstReader).equals(computeDigest(secondReader));
+        }
+    }
+
+    private RowDigest computeDigest(TableReader reader) {
+        TableSnapshot table = reader.getTable();
+        ScanRequest request = new ScanRequest(
+                table.name(),
+                IntStream.range(0, table.schema().columns().size()).boxed().toList(),
+                reader.getRange(),
+                ScanRequest.RowOrder.UNORDERED,
+                ScanRequest.NO_LIMIT);
+        try (RowCursor cursor = tables.openScan(user, reader, request)) {
+            return RowDigest.computeDigest(cursor);
+        }
+    }
+
+    /** Counts the rows that a committed DELETE has removed, unless they are those that it counted before. */
+    private OptionalLong recountRows(Removals.Removal removal, CommitObserver observer) {
+        try (SnapshotView view = createView(catalog.getLocalState())) {
+            TableSnapshot table = observer.findPreviousVersion(removal.table())
+                    .orElseThrow(() -> new ArimadbException(
+                            ErrorCode.UNAVAILABLE, "this coordinator has skipped the version that it changed"));
+            return removal.findChangedKeys(table).isEmpty()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(DeletionCounter.countRows(view.openReader(table, removal.keys())));
+        } catch (ArimadbException e) {
+            throw new ArimadbException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the DELETE has committed, but its row count is unknown: " + e.getMessage(),
+                    e);
+        }
     }
 
     private void addCheckedStatement(TableStatement statement) {

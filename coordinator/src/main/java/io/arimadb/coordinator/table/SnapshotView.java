@@ -71,8 +71,13 @@ final class SnapshotView implements ReadView {
     }
 
     TableReader openReader(String tableName, KeyRangeSet keys) {
+        return openReader(pinTable(tableName), keys);
+    }
+
+    /** Reads any version of a table. The caller pins its blocks. */
+    TableReader openReader(TableSnapshot table, KeyRangeSet keys) {
         return new TableReader(
-                pinTable(tableName),
+                table,
                 keys,
                 client,
                 blockId -> catalog.getLocalState().getAllReplicas().getOrDefault(blockId, state.getReplicas(blockId)));

@@ -11,6 +11,7 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.util.Collection;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -67,17 +68,29 @@ public interface Transaction extends AutoCloseable {
     /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
     void addBlock(String tableName, WrittenBlock block);
 
-    /** Returns whether this transaction has changed the table. Makes no remote call. */
+    /** Returns whether this transaction has created the table or changed its rows. Makes no remote call. */
     boolean hasWritten(String tableName);
+
+    /** Returns whether this transaction has changed nothing. */
+    boolean isEmpty();
 
     /** Returns the tables as of now, with this transaction's writes. One statement uses one view. */
     ReadView openView();
 
     /**
      * Returns once all rows are durable on {@code replication_factor} live workers and the commit record is durable on a
-     * majority of coordinators. After a failure other than {@code OUTCOME_UNKNOWN}, nothing was committed.
+     * majority of coordinators. After a failure other than {@code OUTCOME_UNKNOWN}, nothing was committed. It fails with
+     * {@code SERIALIZATION_FAILURE} if a delete, truncate or drop would remove other rows than it has read.
      */
     void commit();
+
+    /**
+     * Commits a transaction of one DELETE, TRUNCATE or DROP statement whose result the client has not seen. The statement
+     * counts as executed at the commit, so concurrent writes do not conflict with it.
+     *
+     * @return the number of rows that {@link #deleteRanges} has removed, if those writes may have changed it
+     */
+    OptionalLong commitSingleRemoval();
 
     /**
      * Creates a table of a restore, and ends the appends to the preceding one. It reads no catalog state and releases the
@@ -88,10 +101,7 @@ public interface Transaction extends AutoCloseable {
     /** As {@link #commit}, together with the users, searches and table definitions of {@code backup}. */
     void commitRestore(StoredCatalog backup);
 
-    /**
-     * Makes all later views read the tables as of the first call, plus this transaction's writes. The commit
-     * then fails if another transaction has since changed a range passed to {@link #deleteRanges}.
-     */
+    /** Makes all later views and removals read the tables as of the first call, plus this transaction's writes. */
     void holdSnapshot();
 
     /** Marks the writes so far. The index of a savepoint is the number of those before it. */

@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.reflect.Reflection;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogRecord;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The production state machine without a log. It is always the leader. */
 public final class InMemoryCatalog extends AbstractCatalog implements AutoCloseable {
@@ -31,6 +34,28 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         long newEpoch = epoch.incrementAndGet();
         close();
         services.forEach(service -> runningServices.add(service.start(newEpoch)));
+    }
+
+    /** Returns this catalog as a follower sees it, whose local state advances only with its own reads and commands. */
+    public Catalog createFollowerView() {
+        AtomicReference<CatalogState> localState = new AtomicReference<>(getLocalState());
+        return Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            if (method.getName().equals("getLocalState") || method.getName().equals("waitUntil")) {
+                return localState.get();
+            }
+            if (method.getName().equals("addLeaderService")) {
+                return null;
+            }
+            try {
+                return method.invoke(this, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            } finally {
+                if (method.getName().equals("read") || method.getName().startsWith("execute")) {
+                    localState.set(getLocalState());
+                }
+            }
+        });
     }
 
     /** Simulates a coordinator that commits nothing after {@code logIndex}. */

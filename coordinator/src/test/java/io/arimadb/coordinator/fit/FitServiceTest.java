@@ -103,6 +103,28 @@ class FitServiceTest {
     }
 
     @Test
+    void followerDoesNotReturnASearchThatAnotherCoordinatorDeleted(@TempDir Path dataDirectory) {
+        CatalogFitService follower = new CatalogFitService(
+                catalog.createFollowerView(),
+                new WorkerDirectory(channels).getScheduler(),
+                _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
+                _ -> source,
+                TIMEOUT,
+                new CrashHistory(dataDirectory));
+        SearchRequest request = new SearchRequest(
+                ADMINISTRATOR, SeriesKey.of("load", "value"), "(1,0,0)", "nightly", FitOptions.DEFAULT);
+        long firstId = follower.submitSearch(request);
+        follower.waitForSearch(firstId, _ -> {});
+        fits.deleteSearch(ADMINISTRATOR, firstId);
+
+        long secondId = follower.submitSearch(request);
+        assertThat(secondId).isNotEqualTo(firstId);
+        follower.waitForSearch(secondId, _ -> {});
+        fits.deleteSearch(ADMINISTRATOR, secondId);
+        assertRefused(ErrorCode.UNDEFINED_OBJECT, "does not exist", () -> follower.waitForSearch(secondId, _ -> {}));
+    }
+
+    @Test
     void searchThatCannotStartFailsAndLaterSearchesRun() {
         long validId = submitSearch("load", "(1,0,0)");
         SearchDefinition valid = catalog.read().getSearch(validId).definition();

@@ -15,6 +15,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multisets;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -49,6 +50,34 @@ class TransactionTest {
     @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void droppedUserReadsNothingThroughALaggingFollower() {
+        UserIdentity user = new CatalogFixture(cluster.catalog).createUser("dropped");
+        try (ReplicatedTables follower = new ReplicatedTables(
+                        cluster.catalog.createFollowerView(), cluster.client, cluster.placement, cluster.budget);
+                Transaction readCommitted = follower.begin(user);
+                Transaction repeatableRead = follower.begin(user)) {
+            repeatableRead.holdSnapshot();
+            cluster.catalog.execute(CatalogCommands.dropUser(UserIdentity.FIRST_ADMINISTRATOR, user.name()));
+
+            assertFailure(ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, readCommitted::openView);
+            assertFailure(ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, repeatableRead::openView);
+        }
+    }
+
+    @Test
+    void singleDeleteCountsTheRowsThatItsCommitRemoves() {
+        String table = createTable(cluster, createRows(LongStream.range(0, 10), 1));
+        try (Transaction transaction = cluster.begin()) {
+            assertThat(transaction.deleteRanges(table, KeyRangeSet.of(new KeyRange(5, 14))))
+                    .isEqualTo(5);
+            runTransaction(cluster, other -> other.append(table, createRows(LongStream.range(12, 20), 2)));
+
+            assertThat(transaction.commitSingleRemoval()).hasValue(8);
+        }
+        assertThat(readRows(cluster, table)).hasSize(10);
     }
 
     @Test

@@ -29,7 +29,11 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
         delete.condition()
                 .streamComparisons()
                 .forEach(comparison -> evaluator.inferParameterType(comparison.bound(), keyType));
-        return evaluator.createPlan(delete, engine, values -> "DELETE " + deleteRows(delete, values));
+        return evaluator.createPlan(delete, engine, values -> formatTag(deleteRows(delete, values)));
+    }
+
+    public static String formatTag(long rowCount) {
+        return "DELETE " + rowCount;
     }
 
     private PgType resolveKeyType(Statement.Delete delete) {

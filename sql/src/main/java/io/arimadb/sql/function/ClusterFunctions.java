@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
@@ -13,6 +14,7 @@ import java.util.List;
 final class ClusterFunctions {
     static final SqlFunction<Integer> DECOMMISSION_WORKER = new SqlFunction<>(
             "arimadb_decommission_worker",
+            FunctionAccess.CHANGES_STATE,
             List.of(Parameter.createRequired("worker_id", PgType.INT4)),
             new RowType<Integer>().withColumn("worker_id", PgType.INT4, workerId -> workerId),
             ClusterFunctions::decommissionWorker);
@@ -26,6 +28,7 @@ final class ClusterFunctions {
                 .getCatalog()
                 .execute(CatalogCommands.decommissionWorker(
                         call.scope().getContext().getUserIdentity(), workerId));
+        call.scope().getContext().recordCommittedChange("worker_id %d is being decommissioned".formatted(workerId));
         return List.of(workerId);
     }
 }

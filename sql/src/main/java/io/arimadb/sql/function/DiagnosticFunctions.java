@@ -8,6 +8,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.diagnostics.Root;
 import io.arimadb.model.diagnostics.Roots;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
@@ -31,6 +32,7 @@ final class DiagnosticFunctions {
 
     static final SqlFunction<CorrelogramLag> ACF = new SqlFunction<>(
             "arima_acf",
+            FunctionAccess.READS_CATALOG.withSourceTable(SearchArguments::getSourceTableName),
             SearchArguments.appendRowParameters(
                     SearchArguments.SOURCE_TABLE,
                     SearchArguments.VALUE_COLUMN,
@@ -41,12 +43,14 @@ final class DiagnosticFunctions {
 
     static final SqlFunction<CorrelogramLag> RESIDUAL_ACF = new SqlFunction<>(
             "arima_residual_acf",
+            ForecastFunctions.READS_FITTED_TABLE,
             List.of(FIT_ID, MAX_LAG),
             CORRELOGRAM,
             DiagnosticFunctions::computeResidualCorrelogram);
 
     static final SqlFunction<CorrelogramLag> LJUNG_BOX = new SqlFunction<>(
             "arima_ljung_box",
+            ForecastFunctions.READS_FITTED_TABLE,
             List.of(FIT_ID, MAX_LAG),
             new RowType<CorrelogramLag>()
                     .withColumn("lag", PgType.INT4, CorrelogramLag::lag)
@@ -57,6 +61,7 @@ final class DiagnosticFunctions {
 
     static final SqlFunction<Root> ROOTS = new SqlFunction<>(
             "arima_roots",
+            FunctionAccess.READS_CATALOG,
             List.of(FIT_ID),
             new RowType<Root>()
                     .withColumn("polynomial", PgType.TEXT, Root::polynomial)
@@ -72,13 +77,14 @@ final class DiagnosticFunctions {
 
     static final SqlFunction<CreatedTable> RESIDUALS = new SqlFunction<>(
             "arima_residuals",
+            FunctionAccess.CHANGES_STATE.withSourceTable(ForecastFunctions::getFittedTableName),
             List.of(FIT_ID, Parameter.createRequired("output_table", PgType.TEXT)),
             CreatedTable.ROW_TYPE,
             call -> {
                 String tableName = CreatedTable.checkName(call.getArgument("output_table", String.class));
                 long rowCount = call.scope()
                         .getFits()
-                        .writeResiduals(getFitId(call), call.scope().getWritableTransaction(), tableName);
+                        .writeResiduals(getFitId(call), call.scope().getTransaction(), tableName);
                 return List.of(new CreatedTable(tableName, rowCount));
             });
 

@@ -9,6 +9,7 @@ import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
@@ -17,6 +18,7 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class ForecastFunctions {
     static final double DEFAULT_LEVEL = 0.95;
     static final Parameter FIT_ID = Parameter.createRequired("fit_id", PgType.INT8);
+    static final FunctionAccess READS_FITTED_TABLE =
+            FunctionAccess.READS_CATALOG.withSourceTable(ForecastFunctions::getFittedTableName);
 
     private static final int DEFAULT_STEP_COUNT = 48;
     private static final Parameter LEVEL = Parameter.createOptional("level", PgType.FLOAT8);
@@ -31,6 +35,8 @@ final class ForecastFunctions {
 
     static final SqlFunction<ForecastRow> FORECAST = new SqlFunction<>(
             "arima_forecast",
+            new FunctionAccess(
+                    false, call -> isFromNewestRows(call) ? Optional.of(getFittedTableName(call)) : Optional.empty()),
             List.of(
                     FIT_ID,
                     Parameter.createOptional("steps", PgType.INT4),
@@ -43,6 +49,7 @@ final class ForecastFunctions {
 
     static final SqlFunction<BacktestResult> BACKTEST = new SqlFunction<>(
             "arima_backtest",
+            READS_FITTED_TABLE,
             List.of(
                     FIT_ID,
                     Parameter.createRequired("steps", PgType.INT4),
@@ -88,6 +95,18 @@ final class ForecastFunctions {
 
     static long getFitId(FunctionCall call) {
         return call.getArgument(FIT_ID.name(), Long.class);
+    }
+
+    static String getFittedTableName(FunctionCall call) {
+        return getFittedTableName(call.scope(), getFitId(call));
+    }
+
+    static String getFittedTableName(StatementScope scope, long fitId) {
+        return scope.getFits().getCompleteFit(fitId).request().series().tableName();
+    }
+
+    private static boolean isFromNewestRows(FunctionCall call) {
+        return call.findArgument("from_newest_rows", Boolean.class).orElse(false);
     }
 
     private static double getLevel(FunctionCall call) {
@@ -147,7 +166,7 @@ final class ForecastFunctions {
                 getFitId(call),
                 call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
                 getLevel(call),
-                call.findArgument("from_newest_rows", Boolean.class).orElse(false),
+                isFromNewestRows(call),
                 getVarianceMode(call));
         var converter = new TimeConverter(
                 forecast.timeColumnType(), call.scope().getContext().getTimeZone());

@@ -7,6 +7,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.model.readings.Defect;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
@@ -27,6 +28,7 @@ final class GapsFunction {
 
     static final SqlFunction<Row> GAPS = new SqlFunction<>(
             "arima_gaps",
+            FunctionAccess.READS_CATALOG.withSourceTable(SearchArguments::getSourceTableName),
             List.of(
                     SearchArguments.SOURCE_TABLE,
                     SearchArguments.VALUE_COLUMN,
@@ -58,7 +60,7 @@ final class GapsFunction {
     }
 
     private static ColumnType getKeyType(FunctionCall call) {
-        String tableName = call.getArgument(SearchArguments.SOURCE_TABLE.name(), String.class);
+        String tableName = SearchArguments.getSourceTableName(call);
         return call.scope()
                 .getTables()
                 .getTable(tableName)
@@ -80,7 +82,6 @@ final class GapsFunction {
         Map<String, Object> arguments = new HashMap<>(call.arguments());
         arguments.put("on_duplicate", "min");
         SearchRequest series = SearchArguments.createRequest(new FunctionCall(scope, arguments), "(0,0,0)");
-        SearchFunctions.checkCommitted(scope, series.series().tableName(), "arima_gaps");
         var converter = new TimeConverter(getKeyType(call), scope.getContext().getTimeZone());
         SeriesDefects defects = scope.computeRows(
                 "a list of gaps",

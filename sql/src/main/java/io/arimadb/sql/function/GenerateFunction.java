@@ -6,6 +6,7 @@ import static io.arimadb.sql.query.relation.Parameter.createRequired;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.generator.SeriesSpec.Shape;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.type.PgType;
@@ -15,6 +16,7 @@ import java.util.List;
 final class GenerateFunction {
     static final SqlFunction<CreatedTable> GENERATE = new SqlFunction<>(
             "arima_generate",
+            FunctionAccess.CHANGES_STATE,
             List.of(
                     createRequired("table_name", PgType.TEXT),
                     createRequired("row_count", PgType.INT8),
@@ -45,7 +47,7 @@ final class GenerateFunction {
                 call.findEnum("shape", Shape.class).orElse(Shape.ARIMA));
         ProgressNotices notices = new ProgressNotices(call.scope().getContext());
         call.scope()
-                .getWritableTransaction()
+                .getTransaction()
                 .generateTable(
                         tableName,
                         toMessage(series),

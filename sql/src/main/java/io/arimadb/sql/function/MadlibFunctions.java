@@ -18,6 +18,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
@@ -42,6 +43,7 @@ final class MadlibFunctions {
 
     static final SqlFunction<String> TRAIN = new SqlFunction<>(
             "madlib.arima_train",
+            FunctionAccess.CHANGES_STATE.withSourceTable(call -> MadlibArguments.getIdentifier(call, "input_table")),
             List.of(
                     createRequired("input_table", PgType.TEXT), createRequired("output_table", PgType.TEXT),
                     createRequired("timestamp_column", PgType.TEXT), createRequired("timeseries_column", PgType.TEXT),
@@ -53,6 +55,8 @@ final class MadlibFunctions {
 
     static final SqlFunction<String> FORECAST = new SqlFunction<>(
             "madlib.arima_forecast",
+            FunctionAccess.CHANGES_STATE.withSourceTable(
+                    call -> ForecastFunctions.getFittedTableName(call.scope(), readFitId(call))),
             List.of(
                     createRequired("model_table", PgType.TEXT),
                     createRequired("output_table", PgType.TEXT),
@@ -64,7 +68,7 @@ final class MadlibFunctions {
 
     private static List<String> trainModel(FunctionCall call) {
         StatementScope scope = call.scope();
-        Transaction transaction = scope.getWritableTransaction();
+        Transaction transaction = scope.getTransaction();
         SearchRequest request = MadlibArguments.createRequest(call);
         String modelTable = getOutputName(call, "");
         String summaryTable = getOutputName(call, "_summary");
@@ -89,7 +93,7 @@ final class MadlibFunctions {
     private static List<String> writeForecast(FunctionCall call) {
         StatementScope scope = call.scope();
         String outputTable = getOutputName(call, "");
-        long fitId = readFitId(scope.getTables(), MadlibArguments.getIdentifier(call, "model_table"));
+        long fitId = readFitId(call);
         Forecast forecast = ForecastFunctions.computeForecast(
                 scope,
                 fitId,
@@ -100,7 +104,7 @@ final class MadlibFunctions {
         RowType<ForecastStep> columns = new RowType<ForecastStep>()
                 .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
                 .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);
-        writeTable(scope.getWritableTransaction(), outputTable, columns, "steps_ahead", forecast.steps());
+        writeTable(scope.getTransaction(), outputTable, columns, "steps_ahead", forecast.steps());
         return VOID_RESULT;
     }
 
@@ -113,7 +117,9 @@ final class MadlibFunctions {
         return name;
     }
 
-    private static long readFitId(ReadView tables, String modelTable) {
+    private static long readFitId(FunctionCall call) {
+        ReadView tables = call.scope().getTables();
+        String modelTable = MadlibArguments.getIdentifier(call, "model_table");
         TableSchema schema = tables.getTable(modelTable).schema();
         if (schema.getTimeColumn().name().equals(TableColumns.HIDDEN_KEY)) {
             Aggregates keys = tables.aggregateRows(modelTable, KeyRange.ALL, List.of(schema.timeColumnIndex()));

@@ -57,6 +57,10 @@ final class SearchArguments {
 
     private SearchArguments() {}
 
+    static String getSourceTableName(FunctionCall call) {
+        return call.getArgument(SOURCE_TABLE.name(), String.class);
+    }
+
     static ImmutableList<Parameter> appendRowParameters(Parameter... parameters) {
         return ImmutableList.<Parameter>builder()
                 .add(parameters)
@@ -76,7 +80,7 @@ final class SearchArguments {
         return new SearchRequest(
                 call.scope().getContext().getUserIdentity(),
                 new SeriesKey(
-                        call.getArgument("source_table", String.class),
+                        getSourceTableName(call),
                         call.getArgument("value_column", String.class),
                         getKeyRange(call),
                         call.findEnum("on_duplicate", OnDuplicate.class).orElse(OnDuplicate.ERROR),
@@ -111,7 +115,7 @@ final class SearchArguments {
             }
             Column column = call.scope()
                     .getTables()
-                    .getTable(call.getArgument("source_table", String.class))
+                    .getTable(getSourceTableName(call))
                     .schema()
                     .getTimeColumn();
             try {

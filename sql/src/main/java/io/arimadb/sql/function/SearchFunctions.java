@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitStatus;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
@@ -18,51 +19,54 @@ final class SearchFunctions {
     static final SqlFunction<FitRow> FIT = createSubmittingFunction("arima_fit", SearchFunctions::waitAndReport);
     static final SqlFunction<FitRow> SUBMIT = createSubmittingFunction(
             "arima_submit", (scope, searchId) -> scope.getFits().getSearchFits(searchId));
-    static final SqlFunction<FitRow> WAIT = createSearchFunction("arima_wait", SearchFunctions::waitAndReport);
+    static final SqlFunction<FitRow> WAIT =
+            createSearchFunction("arima_wait", FunctionAccess.READS_CATALOG, SearchFunctions::waitAndReport);
 
-    static final SqlFunction<FitRow> CANCEL = createSearchFunction("arima_cancel", (scope, searchId) -> {
-        scope.getFits().cancelSearch(scope.getContext().getUserIdentity(), searchId);
-        return scope.getFits().getSearchFits(searchId);
-    });
+    static final SqlFunction<FitRow> CANCEL =
+            createSearchFunction("arima_cancel", FunctionAccess.CHANGES_STATE, (scope, searchId) -> {
+                scope.getFits().cancelSearch(scope.getContext().getUserIdentity(), searchId);
+                scope.getContext().recordCommittedChange("search_id %d was canceled".formatted(searchId));
+                return scope.getFits().getSearchFits(searchId);
+            });
 
-    static final SqlFunction<FitRow> DELETE = createSearchFunction("arima_delete", (scope, searchId) -> {
-        List<FitRow> fits = scope.getFits().getSearchFits(searchId);
-        scope.getFits().deleteSearch(scope.getContext().getUserIdentity(), searchId);
-        return fits;
-    });
+    static final SqlFunction<FitRow> DELETE =
+            createSearchFunction("arima_delete", FunctionAccess.CHANGES_STATE, (scope, searchId) -> {
+                List<FitRow> fits = scope.getFits().getSearchFits(searchId);
+                scope.getFits().deleteSearch(scope.getContext().getUserIdentity(), searchId);
+                scope.getContext().recordCommittedChange("search_id %d was deleted".formatted(searchId));
+                return fits;
+            });
 
     private SearchFunctions() {}
 
     private static SqlFunction<FitRow> createSubmittingFunction(
             String name, BiFunction<StatementScope, Long, List<FitRow>> continuation) {
-        return new SqlFunction<>(name, SearchArguments.SEARCH_PARAMETERS, FitColumns.ROW_TYPE, call -> {
-            SearchRequest request = SearchArguments.createRequest(call, call.getArgument("orders", String.class));
-            return continuation.apply(call.scope(), submitSearch(call.scope(), request));
-        });
+        return new SqlFunction<>(
+                name,
+                FunctionAccess.CHANGES_STATE.withSourceTable(SearchArguments::getSourceTableName),
+                SearchArguments.SEARCH_PARAMETERS,
+                FitColumns.ROW_TYPE,
+                call -> {
+                    SearchRequest request =
+                            SearchArguments.createRequest(call, call.getArgument("orders", String.class));
+                    return continuation.apply(call.scope(), submitSearch(call.scope(), request));
+                });
     }
 
     private static SqlFunction<FitRow> createSearchFunction(
-            String name, BiFunction<StatementScope, Long, List<FitRow>> body) {
+            String name, FunctionAccess access, BiFunction<StatementScope, Long, List<FitRow>> body) {
         return new SqlFunction<>(
                 name,
+                access,
                 List.of(Parameter.createRequired("search_id", PgType.INT8)),
                 FitColumns.ROW_TYPE,
                 call -> body.apply(call.scope(), call.getArgument("search_id", Long.class)));
     }
 
     static long submitSearch(StatementScope scope, SearchRequest request) {
-        checkCommitted(scope, request.series().tableName(), "a fit");
-        return scope.getFits().submitSearch(request);
-    }
-
-    /** Silently omitting the session's own writes would look like a wrong result of {@code reader}. */
-    static void checkCommitted(StatementScope scope, String tableName, String reader) {
-        if (scope.getContext().getTransaction().hasWritten(tableName)) {
-            throw new ArimadbException(
-                    ErrorCode.ACTIVE_SQL_TRANSACTION,
-                    "this transaction has changed table \"%s\", but %s reads only committed rows; COMMIT first"
-                            .formatted(tableName, reader));
-        }
+        long searchId = scope.getFits().submitSearch(request);
+        scope.getContext().recordCommittedChange("search_id %d was submitted".formatted(searchId));
+        return searchId;
     }
 
     static List<FitRow> waitForSearch(StatementScope scope, long searchId) {

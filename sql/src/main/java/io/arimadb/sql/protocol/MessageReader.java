@@ -33,6 +33,25 @@ public final class MessageReader {
         return (char) Byte.toUnsignedInt(header[0]);
     }
 
+    /**
+     * Returns the type of the message after the current one, which has been read, and consumes nothing. It waits for
+     * that message, since no response is due before it. It looks past a Flush if more bytes have arrived.
+     */
+    public char peekMessageType() {
+        try {
+            input.mark(header.length + 1);
+            int type = input.read();
+            if (type == ClientMessage.FLUSH && input.available() > Integer.BYTES) {
+                input.skipNBytes(Integer.BYTES);
+                type = input.read();
+            }
+            input.reset();
+            return (char) type;
+        } catch (IOException e) {
+            throw new ConnectionException(e);
+        }
+    }
+
     /** Returns the size of the current payload, less what has been read of it. */
     public int getUnreadByteCount() {
         return unreadByteCount;

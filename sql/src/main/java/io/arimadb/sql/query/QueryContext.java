@@ -38,6 +38,9 @@ public interface QueryContext {
 
     SessionControl getSessionControl();
 
+    /** Records a change that took effect outside the transaction, which a later error must not deny. */
+    default void recordCommittedChange(String description) {}
+
     /** Sends a NOTICE to the client immediately. */
     void sendNotice(String message);
 

@@ -8,10 +8,10 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.command.DeleteCommand;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.ClientChannel;
-import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.protocol.Severity;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.SessionControl;
@@ -21,6 +21,8 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,8 @@ public final class Session implements QueryContext, AutoCloseable {
     private @Nullable Savepoints savepoints;
     private @Nullable Instant transactionStartTime;
     private boolean isIsolationFixed;
+    /** The last change since ReadyForQuery that no rollback undoes. */
+    private @Nullable String committedChange;
 
     public Session(
             Backend backend, ClientChannel channel, UserIdentity user, Settings settings, SessionControl control) {
@@ -103,6 +107,7 @@ public final class Session implements QueryContext, AutoCloseable {
 
     /** Also drops the syntax tree of the last statement, which an open transaction would otherwise keep. */
     public void releaseStatementResources() {
+        committedChange = null;
         portals.removeIf("", Portal::isCompletedCommand);
         statementMemory.close();
         scanAdmission.releasePermit();
@@ -122,13 +127,11 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     /** Runs or resumes {@code portal}; the result has at most {@code maxRowCount} rows. */
-    public Result executePortal(Portal portal, long maxRowCount) {
+    Result executePortal(Portal portal, long maxRowCount) {
         Blocking.checkInterrupted();
         checkNotFailed(portal.getStatement());
-        if (backend.catalog().getLocalState().findUser(user).isEmpty()) {
-            throw new ConnectionException(new ArimadbException(
-                    ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, "user \"%s\" was dropped".formatted(user.name())));
-        }
+        // A statement that reads the catalog checks the user again, on the state that it reads.
+        backend.catalog().getLocalState().checkUserExists(user);
         if (portal.getStatement().isWrite() && settings.isReadOnly()) {
             throw new ArimadbException(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
         }
@@ -138,6 +141,54 @@ public final class Session implements QueryContext, AutoCloseable {
             fixIsolation();
         }
         return portal.fetchResult(maxRowCount);
+    }
+
+    /**
+     * As {@link #executePortal}, for a statement that the client has sent.
+     *
+     * @param nextStep may wait for the client, and so is called only if the statement depends on it
+     */
+    public Result executeRequest(Portal portal, long maxRowCount, Supplier<NextStep> nextStep) {
+        Statement statement = portal.getStatement();
+        boolean isFirstChange = status == TransactionStatus.IDLE && (transaction == null || transaction.isEmpty());
+        if ((statement instanceof Statement.UserStatement || statement instanceof Statement.Restore)
+                && status == TransactionStatus.IDLE
+                && (!isFirstChange || nextStep.get() == NextStep.STATEMENT)) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "CREATE USER, ALTER USER, DROP USER and RESTORE cannot be rolled back, and so cannot share a query string or batch with other statements; send each one separately");
+        }
+        return statement.isRemoval()
+                        && isFirstChange
+                        && !settings.isRepeatableRead()
+                        && nextStep.get() == NextStep.COMMIT
+                ? commitSingleRemoval(portal)
+                : executePortal(portal, maxRowCount);
+    }
+
+    /** Runs and commits a removal as one step, so that concurrent writes do not make it fail. */
+    private Result commitSingleRemoval(Portal portal) {
+        Result result = executePortal(portal, Long.MAX_VALUE);
+        Blocking.checkInterrupted();
+        OptionalLong rowCount = beginTransaction().commitSingleRemoval();
+        transaction = null;
+        endTransaction(true);
+        return rowCount.isPresent() ? Result.ofTag(DeleteCommand.formatTag(rowCount.getAsLong())) : result;
+    }
+
+    /** Returns {@code error}, unless its code would claim that a statement which has committed a change did nothing. */
+    public ArimadbException adjustError(ArimadbException error) {
+        return committedChange != null && error.isRetryable()
+                ? new ArimadbException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "%s, but the statement then failed: %s".formatted(committedChange, error.getMessage()),
+                        error)
+                : error;
+    }
+
+    @Override
+    public void recordCommittedChange(String description) {
+        committedChange = description;
     }
 
     private void checkNotFailed(Statement statement) {

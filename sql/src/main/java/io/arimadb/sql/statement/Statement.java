@@ -12,11 +12,21 @@ public sealed interface Statement {
         return this instanceof WriteStatement;
     }
 
+    /** Returns whether this is DELETE, TRUNCATE or DROP TABLE. */
+    default boolean isRemoval() {
+        return this instanceof Delete || this instanceof Truncate || this instanceof DropTables;
+    }
+
     /** A command that names the table {@code tableName} without a schema, and so depends on the search path. */
     record Unqualified(String tableName, Statement command) implements Statement {
         @Override
         public boolean isWrite() {
             return command.isWrite();
+        }
+
+        @Override
+        public boolean isRemoval() {
+            return command.isRemoval();
         }
     }
 

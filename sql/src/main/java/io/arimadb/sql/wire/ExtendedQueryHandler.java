@@ -5,11 +5,14 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
+import io.arimadb.sql.protocol.ClientMessage;
+import io.arimadb.sql.protocol.MessageReader;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.Payload;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.session.NamedObjects;
+import io.arimadb.sql.session.NextStep;
 import io.arimadb.sql.session.Portal;
 import io.arimadb.sql.session.PreparedStatement;
 import io.arimadb.sql.session.Session;
@@ -24,7 +27,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the extended query protocol: Parse, Bind, Describe, Execute and Close. */
-record ExtendedQueryHandler(Session session, SessionHandle handle, MessageWriter output, ResultWriter results) {
+record ExtendedQueryHandler(
+        Session session, SessionHandle handle, MessageReader input, MessageWriter output, ResultWriter results) {
     private static final int UNSPECIFIED_OID = 0;
 
     void handleParse(Payload message) {
@@ -133,13 +137,22 @@ record ExtendedQueryHandler(Session session, SessionHandle handle, MessageWriter
         message.expectEnd();
         long maxRowCount = rowLimit > 0 ? rowLimit : Long.MAX_VALUE;
         handle.recordQuery(portal.getDisplayText());
-        Result result = session.executePortal(portal, maxRowCount);
+        Result result = session.executeRequest(portal, maxRowCount, this::peekNextStep);
         long rowCount = results.writeRows(portal, result, session.getTimeZone());
         if (rowCount == maxRowCount) {
             output.beginMessage(ServerMessage.PORTAL_SUSPENDED).endMessage();
         } else {
             results.writeCompletion(result, rowCount);
         }
+    }
+
+    private NextStep peekNextStep() {
+        return switch (input.peekMessageType()) {
+            case ClientMessage.SYNC -> NextStep.COMMIT;
+            case ClientMessage.PARSE, ClientMessage.BIND, ClientMessage.EXECUTE, ClientMessage.QUERY ->
+                NextStep.STATEMENT;
+            default -> NextStep.UNKNOWN;
+        };
     }
 
     void handleClose(Payload message) {

@@ -11,6 +11,7 @@ import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.protocol.Payload;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.protocol.Severity;
+import io.arimadb.sql.session.NextStep;
 import io.arimadb.sql.session.Portal;
 import io.arimadb.sql.session.PreparedStatement;
 import io.arimadb.sql.session.Session;
@@ -50,7 +51,7 @@ final class MessageLoop {
         this.handle = handle;
         this.cancellation = handle.getCancellation();
         this.results = new ResultWriter(channel.writer());
-        this.extendedQueries = new ExtendedQueryHandler(session, handle, channel.writer(), results);
+        this.extendedQueries = new ExtendedQueryHandler(session, handle, channel.reader(), channel.writer(), results);
     }
 
     void serveMessages() {
@@ -88,15 +89,18 @@ final class MessageLoop {
 
     private void runHandler(Consumer<Payload> handler) {
 
-        cancellation.startStatement(settings.getStatementTimeout());
+        startStatement();
         try {
             handle.checkNotTerminated();
             handler.accept(readPayload());
         } catch (ConnectionException e) {
             throw e;
         } catch (RuntimeException e) {
-            ArimadbException error = toClientError(e, cancellation.finishStatement());
+            ArimadbException error = session.adjustError(toClientError(e, cancellation.finishStatement()));
             handle.checkNotTerminated();
+            if (error.getCode() == ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION) {
+                throw new ConnectionException(error);
+            }
             session.failTransaction();
             isAwaitingSync = true;
             Metrics.counter("arimadb.sql.errors", "sqlstate", error.getCode().getSqlState())
@@ -105,6 +109,12 @@ final class MessageLoop {
         } finally {
             cancellation.finishStatement();
         }
+    }
+
+    /** A failed block accepts only the rollback that undoes its settings, which its own timeout must not cancel. */
+    private void startStatement() {
+        cancellation.startStatement(
+                session.getStatus() == TransactionStatus.FAILED ? Duration.ZERO : settings.getStatementTimeout());
     }
 
     /** If the memory is refused, the payload is skipped with the next message's header. */
@@ -138,13 +148,14 @@ final class MessageLoop {
         handle.recordQuery(displayText);
         for (Iterator<Statement> statements = parsed.iterator(); statements.hasNext(); ) {
             Statement statement = statements.next();
-            cancellation.startStatement(settings.getStatementTimeout());
+            startStatement();
             Plan plan = session.planStatement(statement, List.of());
             Plan.checkNoParameters(plan.parameterTypes());
             Portal portal = new Portal(
                     new PreparedStatement(statement, plan, sql.length(), displayText), List.of(), new BitSet());
             session.getPortals().put("", portal, 0);
-            Result result = session.executePortal(portal, Long.MAX_VALUE);
+            Result result = session.executeRequest(
+                    portal, Long.MAX_VALUE, () -> statements.hasNext() ? NextStep.STATEMENT : NextStep.COMMIT);
             if (plan.columns() != null) {
                 results.writeRowDescription(plan.columns(), _ -> false);
             }

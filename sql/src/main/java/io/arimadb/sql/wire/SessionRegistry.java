@@ -3,6 +3,7 @@ package io.arimadb.sql.wire;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.query.SessionActivity;
@@ -105,10 +106,13 @@ final class SessionRegistry {
 
         @Override
         public List<SessionActivity> listSessions() {
+            boolean isAdministrator = isAdministrator();
             return entriesByProcessId.entrySet().stream()
                     .map(entry -> {
                         SessionHandle session = entry.getValue().session;
-                        return session.describeActivity(entry.getKey(), hasAccess(session));
+                        return session.describeActivity(
+                                entry.getKey(),
+                                isAdministrator || session.getUser().equals(user));
                     })
                     .toList();
         }
@@ -119,7 +123,7 @@ final class SessionRegistry {
             if (entry == null) {
                 return false;
             }
-            if (!hasAccess(entry.session)) {
+            if (!isAdministrator() && !entry.session.getUser().equals(user)) {
                 throw new ArimadbException(
                         ErrorCode.INSUFFICIENT_PRIVILEGE,
                         "only an administrator or user \"%s\" may signal session %d"
@@ -133,13 +137,10 @@ final class SessionRegistry {
             return true;
         }
 
-        /** Uses the local catalog, so that an administrator can end sessions while there is no quorum. */
-        private boolean hasAccess(SessionHandle session) {
-            return session.getUser().equals(user)
-                    || catalog.getLocalState()
-                            .findUser(user)
-                            .filter(User::isAdministrator)
-                            .isPresent();
+        private boolean isAdministrator() {
+            CatalogState state = catalog.read();
+            state.checkUserExists(user);
+            return state.findUser(user).filter(User::isAdministrator).isPresent();
         }
     }
 }

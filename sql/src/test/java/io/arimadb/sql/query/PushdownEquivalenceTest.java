@@ -9,6 +9,8 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,7 +113,11 @@ class PushdownEquivalenceTest extends SqlTestBase {
                     "%2$s < %1$s",
                     "%s NOT BETWEEN (CASE WHEN false THEN %2$s END) AND %2$s")) {
                 String condition = form.formatted(column, operand);
-                assertThat(selectTimes("t", condition)).as(condition).isEqualTo(selectTimes(HIDDEN_TABLE, condition));
+                String times = selectTimes("t", condition);
+                assertThat(times).as(condition).isEqualTo(selectTimes(HIDDEN_TABLE, condition));
+                assertThat(times)
+                        .as(condition)
+                        .matches(findExpectedError(column, form, operand).orElse("[1-9]?( [1-9])*"));
             }
         }
     }
@@ -149,6 +155,16 @@ class PushdownEquivalenceTest extends SqlTestBase {
             }
             assertThat(counts).containsExactly(2L, 6L, 0L, 0L, 3L);
         }
+    }
+
+    /** Returns the SQLSTATE of a comparison that PostgreSQL refuses too. Every other one must succeed. */
+    private static Optional<String> findExpectedError(String column, String form, String operand) {
+        boolean isTextCase = form.contains("CASE") && operand.matches("'.*'");
+        if (isTextCase || Set.of("'1'::text", "true", "1").contains(operand)) {
+            return Optional.of("42883");
+        }
+        return Optional.of("22P02")
+                .filter(_ -> operand.equals("'0.1'") && Set.of("small", "large").contains(column));
     }
 
     /** Returns the matching times, or the SQLSTATE of the failure. */

@@ -104,10 +104,15 @@ class SavepointTest extends SqlTestBase {
     void doesNotResumeACursorAfterATimeout() throws SQLException {
         execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000); FETCH 10 FROM c");
         execute("SAVEPOINT a");
-        assertSqlError("57014", () -> execute("SET statement_timeout = 300; FETCH ALL FROM c"));
-        execute("ROLLBACK TO a");
 
-        assertSqlError("55000", () -> execute("FETCH c"));
+        // On a stalled machine the timeout can expire before the fetch starts. The cursor has then skipped no row.
+        assertSqlError("55000", () -> {
+            for (int nextRow = 11; nextRow <= 20; nextRow++) {
+                assertSqlError("57014", () -> execute("SET statement_timeout = 300; FETCH ALL FROM c"));
+                execute("ROLLBACK TO a");
+                assertThat(queryRows("FETCH c")).containsExactly(Integer.toString(nextRow));
+            }
+        });
     }
 
     @Test

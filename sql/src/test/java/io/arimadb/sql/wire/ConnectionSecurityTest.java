@@ -77,7 +77,8 @@ class ConnectionSecurityTest extends SqlTestBase {
         assertSqlError("28P01", () -> connectAs("password_owner", "old"));
         connectAs("password_owner", "new").close();
         assertSqlError("25001", () -> execute("BEGIN; DROP USER password_owner"));
-        execute("ROLLBACK; DROP USER password_owner; DROP USER IF EXISTS password_owner");
+        execute("ROLLBACK; DROP USER password_owner");
+        execute("DROP USER IF EXISTS password_owner");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.arimadb.sql.wire;
 
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static io.arimadb.sql.wire.WireClient.encodeMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProtocolTest extends SqlTestBase {
     private static final short ZERO = 0;
@@ -70,22 +71,60 @@ class ProtocolTest extends SqlTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {
-                "SELECT * FROM generate_series(1, 10000000000) | 57014",
-                "FETCH ALL FROM c | 57014",
-                "DROP TABLE t | 42P01"
-            })
-    void doesNotResumeAPortalAfterItsError(String sql, String expectedSqlState) throws IOException {
-        byte[] executeNamed = encodeMessage('E', "p", 0);
+    @ValueSource(strings = {"SELECT * FROM generate_series(1, 10000000000)", "FETCH ALL FROM c"})
+    void doesNotResumeAPortalAfterItsCancellation(String sql) throws Exception {
+        runQuery("SET application_name = 'canceled portal'");
+        bindPortalBeforeSavepoint(sql);
+        client.sendBytes(encodeMessage('E', "p", 0), SYNC);
+        assertThat(client.readMessage().type()).isEqualTo('D');
+        execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'canceled portal'");
+
+        assertThat(client.readResponses()).endsWith("E:57014", "Z:E");
+        assertPortalHasFailed();
+    }
+
+    @Test
+    void doesNotResumeAPortalAfterItsError() throws IOException {
+        bindPortalBeforeSavepoint("DROP TABLE t");
+
+        assertThat(client.exchangeMessages(encodeMessage('E', "p", 0), SYNC)).endsWith("E:42P01", "Z:E");
+        assertPortalHasFailed();
+    }
+
+    private void bindPortalBeforeSavepoint(String sql) throws IOException {
         runQuery("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000)");
         client.exchangeMessages(encodeParse(sql), encodeMessage('B', "p", "", ZERO, ZERO, ZERO), SYNC);
-        runQuery("SAVEPOINT a; SET statement_timeout = 300");
+        runQuery("SAVEPOINT a");
+    }
 
-        assertThat(client.exchangeMessages(executeNamed, SYNC)).endsWith("E:" + expectedSqlState, "Z:E");
+    private void assertPortalHasFailed() throws IOException {
         runQuery("ROLLBACK TO a");
         assertThat(client.exchangeMessages(encodeMessage('E', "p", 1), SYNC)).containsExactly("E:55000", "Z:E");
+    }
+
+    @Test
+    void checksADeleteAtSyncOnceTheClientHasItsRowCount() throws Exception {
+        execute("CREATE TABLE t (ts bigint)");
+        client.sendBytes(encodeParse("DELETE FROM t"), BIND, EXECUTE, encodeMessage('H'));
+        for (String expected : List.of("1", "2", "C:DELETE 0")) {
+            assertThat(client.readMessage().getSummary()).isEqualTo(expected);
+        }
+        execute("INSERT INTO t VALUES (1)");
+
+        assertThat(client.exchangeMessages(SYNC)).containsExactly("E:40001", "Z:I");
+        assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void refusesAUserStatementThatSharesAnImplicitTransaction() throws Exception {
+        String createUser = "CREATE USER unshared PASSWORD 'password'";
+        for (String sql : List.of(createUser + "; SELECT 1 / 0", "CREATE TABLE t (ts bigint); " + createUser)) {
+            assertThat(runQuery(sql)).endsWith("E:25001", "Z:I");
+            assertSqlError("25001", () -> execute(sql));
+        }
+
+        assertThat(queryRows("SELECT 1 FROM pg_user WHERE usename = 'unshared'"))
+                .isEmpty();
     }
 
     @Test

@@ -97,12 +97,6 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
 
     @Override
     public ScanSource open(Execution execution) {
-        // A search or forecast reads the newest rows and models, not the transaction's snapshot.
-        if (execution.getScope().getContext().isRepeatableRead()) {
-            throw new ArimadbException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "%s is not supported in REPEATABLE READ; use READ COMMITTED".formatted(function.name()));
-        }
         Map<String, Object> values = new HashMap<>();
         arguments.forEach((parameter, argument) -> {
             Object value = castArgument(parameter, argument.evaluate(execution), execution.getTimeZone());
@@ -114,7 +108,10 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                         "argument %s of %s must not be NULL".formatted(parameter.name(), function.name()));
             }
         });
-        List<T> rows = function.body().apply(new FunctionCall(execution.getScope(), values));
+        FunctionCall call = new FunctionCall(execution.getScope(), values);
+        function.access().checkCall(function.name(), call);
+        List<T> rows = function.body().apply(call);
+        call.scope().checkUserExists();
         return rowType.toScanSource(rows.size(), rows::stream);
     }
 

@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record SqlFunction<T>(
         String name,
+        FunctionAccess access,
         List<Parameter> parameters,
         RowType<T> rowType,
         Function<FunctionCall, List<T>> body,
         @Nullable Function<FunctionCall, RowType<T>> rowTypeResolver) {
     public SqlFunction(
-            String name, List<Parameter> parameters, RowType<T> rowType, Function<FunctionCall, List<T>> body) {
-        this(name, parameters, rowType, body, null);
+            String name,
+            FunctionAccess access,
+            List<Parameter> parameters,
+            RowType<T> rowType,
+            Function<FunctionCall, List<T>> body) {
+        this(name, access, parameters, rowType, body, null);
     }
 
     /** Returns the parameter list as PostgreSQL prints it. */

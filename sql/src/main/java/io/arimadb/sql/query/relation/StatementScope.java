@@ -1,7 +1,5 @@
 package io.arimadb.sql.query.relation;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.fit.FitService;
@@ -57,12 +55,15 @@ public final class StatementScope implements AutoCloseable {
         return tables;
     }
 
-    /** Returns the session's transaction, or throws if it is read-only. */
-    public Transaction getWritableTransaction() {
-        if ("on".equals(context.getSettings().get("transaction_read_only"))) {
-            throw new ArimadbException(
-                    ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot create a table in a read-only transaction");
-        }
+    /**
+     * Throws if the user has been dropped. Call it after reading the catalog and before returning what was read: the
+     * local state then includes the state that was read.
+     */
+    public void checkUserExists() {
+        coordinator.getCatalog().getLocalState().checkUserExists(context.getUserIdentity());
+    }
+
+    public Transaction getTransaction() {
         return context.getTransaction();
     }
 

@@ -50,7 +50,10 @@ public record View<T>(
         List<String> names = Lists.transform(rowType.getColumns(), ResultColumn::name);
         Predicate<T> hasTextKeys = row -> textKeys.entrySet().stream()
                 .allMatch(entry -> entry.getValue().equals(rowType.getValue(row, names.indexOf(entry.getKey()))));
-        return rowType.toScanSource(
-                ESTIMATED_ROW_COUNT, () -> reader.apply(scope, keys).filter(isInRanges.and(hasTextKeys)));
+        return rowType.toScanSource(ESTIMATED_ROW_COUNT, () -> {
+            Stream<T> rows = reader.apply(scope, keys);
+            scope.checkUserExists();
+            return rows.filter(isInRanges.and(hasTextKeys));
+        });
     }
 }

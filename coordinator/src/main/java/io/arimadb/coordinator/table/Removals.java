@@ -1,0 +1,103 @@
+package io.arimadb.coordinator.table;
+
+import com.google.common.collect.Iterables;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.storage.KeyRangeSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The DELETE, TRUNCATE and DROP statements of a transaction, each with the version of the table that it read. They take
+ * effect at the commit, which is therefore valid only while their keys have the rows of that version.
+ */
+final class Removals implements AutoCloseable {
+    private final SnapshotPins pins;
+    private final RowComparer comparer;
+    private final List<Removal> removals = new ArrayList<>();
+    private final Map<Long, SnapshotPins.Reader> pinsByTableId = new HashMap<>();
+
+    /** The statements from {@code startIndex} to before {@code endIndex} remove the rows of {@code table} that have {@code keys}. */
+    record Removal(TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
+        /** Returns a superset of the keys whose rows differ in {@code newTable}. */
+        KeyRangeSet findChangedKeys(TableSnapshot newTable) {
+            return new KeyRangeSet(newTable.getRangesChangedSince(table.version()).ranges().stream()
+                    .flatMap(range -> keys.intersect(range).stream())
+                    .toList());
+        }
+    }
+
+    interface RowComparer {
+        /** Returns whether two versions of a table have the same rows with {@code keys}. */
+        boolean hasSameRows(TableSnapshot first, TableSnapshot second, KeyRangeSet keys);
+    }
+
+    Removals(SnapshotPins pins, RowComparer comparer) {
+        this.pins = pins;
+        this.comparer = comparer;
+    }
+
+    /** Records statements that read the committed {@code state}. No other transaction can change an uncommitted {@code table}. */
+    void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
+        if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
+            pinsByTableId
+                    .computeIfAbsent(table.id(), _ -> pins.openReader(state))
+                    .addTable(table.id());
+            removals.add(new Removal(state.getTable(table.name()), keys, startIndex, endIndex));
+        }
+    }
+
+    Optional<Removal> findLastRemoval() {
+        return Optional.ofNullable(Iterables.getLast(removals, null));
+    }
+
+    /** Forgets the removals that are not among the first {@code statementCount} statements. */
+    void truncateRemovals(int statementCount) {
+        removals.removeIf(removal -> removal.startIndex() >= statementCount);
+    }
+
+    /** Returns {@code statements} with the versions against which the catalog checks the change log. */
+    List<TableStatement> addSnapshotVersions(List<TableStatement> statements) {
+        List<TableStatement> checked = new ArrayList<>(statements);
+        for (Removal removal : removals) {
+            checked.subList(removal.startIndex(), removal.endIndex())
+                    .replaceAll(statement -> TableStatements.withSnapshotVersion(
+                            statement, removal.table().version()));
+        }
+        return checked;
+    }
+
+    /**
+     * Moves the removals to the versions in {@code state}, or throws if the rows of one have changed. The change log
+     * merges nearby ranges and forgets old ones, so a conflict with it proves no change.
+     *
+     * @return whether the change log of {@code state} conflicted with a removal
+     */
+    boolean advanceRemovals(CatalogState state) {
+        boolean hasLoggedConflict = false;
+        for (int index = 0; index < removals.size(); index++) {
+            Removal removal = removals.get(index);
+            TableSnapshot table = state.findTable(removal.table().name()).orElse(null);
+            if (table == null || table.id() != removal.table().id()) {
+                return false;
+            }
+            KeyRangeSet changedKeys = removal.findChangedKeys(table);
+            if (!changedKeys.isEmpty() && !comparer.hasSameRows(removal.table(), table, changedKeys)) {
+                throw TableStatements.createConflictError(table.name());
+            }
+            hasLoggedConflict |= !changedKeys.isEmpty();
+            removals.set(index, new Removal(table, removal.keys(), removal.startIndex(), removal.endIndex()));
+        }
+        return hasLoggedConflict;
+    }
+
+    @Override
+    public void close() {
+        pinsByTableId.values().forEach(SnapshotPins.Reader::close);
+    }
+}

@@ -1,0 +1,49 @@
+package io.arimadb.sql.query.relation;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.QueryContext;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * What a {@link SqlFunction} reads and changes, which decides the transactions that may call it.
+ *
+ * @param changesState whether the function creates a table, or changes a search or the cluster
+ * @param sourceTableFinder returns the table whose committed rows a call reads, if any
+ */
+public record FunctionAccess(boolean changesState, Function<FunctionCall, Optional<String>> sourceTableFinder) {
+    /** Reads at most the catalog. */
+    public static final FunctionAccess READS_CATALOG = new FunctionAccess(false, _ -> Optional.empty());
+
+    /** Changes state, and reads no committed rows. */
+    public static final FunctionAccess CHANGES_STATE = new FunctionAccess(true, _ -> Optional.empty());
+
+    /** Returns this access for a function that also reads the committed rows of one table in every call. */
+    public FunctionAccess withSourceTable(Function<FunctionCall, String> tableNameGetter) {
+        return new FunctionAccess(changesState, tableNameGetter.andThen(Optional::of));
+    }
+
+    /** Throws unless the session's transaction allows {@code call}. */
+    public void checkCall(String functionName, FunctionCall call) {
+        QueryContext context = call.scope().getContext();
+        // A search or forecast reads the newest rows and models, not the transaction's snapshot.
+        if (context.isRepeatableRead()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "%s is not supported in REPEATABLE READ; use READ COMMITTED".formatted(functionName));
+        }
+        if (changesState && "on".equals(context.getSettings().get("transaction_read_only"))) {
+            throw new ArimadbException(
+                    ErrorCode.READ_ONLY_SQL_TRANSACTION,
+                    "cannot execute %s in a read-only transaction".formatted(functionName));
+        }
+        String tableName = sourceTableFinder.apply(call).orElse(null);
+        if (tableName != null && context.getTransaction().hasWritten(tableName)) {
+            throw new ArimadbException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "this transaction has changed table \"%s\", but %s reads only committed rows; COMMIT first"
+                            .formatted(tableName, functionName));
+        }
+    }
+}
