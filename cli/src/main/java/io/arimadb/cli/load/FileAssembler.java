@@ -2,6 +2,7 @@ package io.arimadb.cli.load;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.sql.type.DateTimes;
 import java.util.ArrayList;
@@ -70,8 +71,15 @@ final class FileAssembler {
         }
         deferredPart.totals.append(totals);
         deferredPart.totals.findTotalRow().ifPresent(row -> {
-            lastRows.removeLastRow();
-            Footer.reportSkippedRow(file, row, "the total");
+            if (file.options().lastRow == null) {
+                throw new InvalidInputException(
+                        "%s: the last row repeats a time and holds the sum of a column, so it may be a total; to skip it, pass --last-row total; to store it, pass --last-row reading",
+                        file.input().describeLocation(row));
+            }
+            if (file.options().lastRow == LoadOptions.LastRow.TOTAL) {
+                lastRows.removeLastRow();
+                Footer.reportSkippedRow(file, row, "the total");
+            }
         });
         return List.of(lastRows, deferredPart.rows);
     }

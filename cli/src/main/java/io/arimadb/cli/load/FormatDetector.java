@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Detects the formats of a file's dates and numbers, and refuses ambiguous ones. */
 final class FormatDetector {
@@ -23,32 +24,48 @@ final class FormatDetector {
     private FormatDetector() {}
 
     static DateFormat detectDateFormat(SourceFile file, int column, boolean isKey) {
-        List<String> values = file.readSampleValues(column);
-        boolean isRange = TimeRanges.areRanges(values);
-        if (isRange) {
+        TimeRanges.Kind ranges = detectRanges(file, column);
+        if (ranges != TimeRanges.Kind.NONE) {
             file.printNotice(column, "storing the start of each interval");
-        } else if (!values.isEmpty() && values.stream().allMatch(TimeRanges::isAmbiguous)) {
-            throw file.createValueError(
-                    column,
-                    values.getFirst(),
-                    "the end may be that of an interval or a UTC offset; write an interval as 04:00 - 05:00, or an offset as T04:00-05:00");
         }
         DateOrder order = file.options().dateOrder;
         return new DateFormat(
-                order != null ? order : detectDateOrder(file, column, values, isRange),
-                isRange,
-                isKey && file.options().serialDates);
+                order != null ? order : detectDateOrder(file, column, ranges),
+                ranges,
+                isKey && file.options().serialDates ? file.input().getSerialEpoch() : null);
+    }
+
+    static TimeRanges.Kind detectRanges(SourceFile file, int column) {
+        return findRanges(file, column)
+                .orElseThrow(
+                        () -> file.createValueError(
+                                column,
+                                file.getForms(column).stream()
+                                        .filter(TimeRanges::hasClockPair)
+                                        .findFirst()
+                                        .orElseThrow(),
+                                "the end may be that of an interval or a UTC offset; pass --time-suffix end or --time-suffix offset"));
+    }
+
+    /** Returns nothing if the column is ambiguous. */
+    static Optional<TimeRanges.Kind> findRanges(SourceFile file, int column) {
+        List<String> values = file.getForms(column);
+        return TimeRanges.findKind(values)
+                .or(() -> Optional.ofNullable(file.options().timeSuffix)
+                        .map(suffix -> suffix == LoadOptions.TimeSuffix.END
+                                ? TimeRanges.Kind.CLOCK
+                                : TimeRanges.findSeparatedKind(values)));
     }
 
     /** Reads the file until only one order fits all dates of the column. */
-    private static DateOrder detectDateOrder(SourceFile file, int column, List<String> values, boolean isRange) {
-        Function<String, Set<DateOrder>> orderFinder =
-                value -> DateFormats.findValidOrders(isRange ? TimeRanges.removeEnd(value) : value);
-        Optional<String> example = values.stream()
+    private static DateOrder detectDateOrder(SourceFile file, int column, TimeRanges.Kind ranges) {
+        Function<String, Set<DateOrder>> orderFinder = value -> DateFormats.findPossibleOrders(ranges.removeEnd(value));
+        Optional<String> example = Stream.concat(file.readSampleValues(column).stream(), file.getForms(column).stream())
                 .filter(value -> !orderFinder.apply(value).isEmpty())
                 .findFirst();
         if (example.isEmpty()) {
-            return DateOrder.YMD;
+            // Only a date such as 31-Jan-24 then depends on the order.
+            return DateOrder.DMY;
         }
         Set<DateOrder> candidates = EnumSet.allOf(DateOrder.class);
         file.scanColumn(column, () -> candidates.size() > 1, value -> {
@@ -70,7 +87,7 @@ final class FormatDetector {
         return candidates.iterator().next();
     }
 
-    /** Returns the separator that most sampled numbers require, or the dialect's if none requires one. */
+    /** Returns the separator that most forms of numbers require, or the dialect's if none requires one. */
     static DecimalSeparator detectDecimalSeparator(SourceFile file, List<Integer> numericColumns) {
         if (file.options().decimalSeparator != null) {
             return file.options().decimalSeparator;
@@ -80,7 +97,7 @@ final class FormatDetector {
         int conventionalCount = 0;
         int oppositeCount = 0;
         for (int column : numericColumns) {
-            for (String value : file.readSampleValues(column)) {
+            for (String value : file.getTextForms(column)) {
                 boolean fitsConventional = conventional.accepts(value);
                 boolean fitsOpposite = opposite.accepts(value);
                 conventionalCount += fitsConventional && !fitsOpposite ? 1 : 0;
@@ -99,7 +116,7 @@ final class FormatDetector {
      */
     private static void checkAssumedSeparator(SourceFile file, int column, DecimalSeparator assumed) {
         List<String> values =
-                file.readSampleValues(column).stream().filter(assumed::accepts).toList();
+                file.getTextForms(column).stream().filter(assumed::accepts).toList();
         Optional<String> decimal = findValueWith(values, assumed);
         Optional<String> ambiguous = findValueWith(values, assumed.getOpposite())
                 .or(() -> decimal.filter(

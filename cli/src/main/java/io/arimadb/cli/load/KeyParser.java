@@ -21,6 +21,7 @@ import java.time.LocalDateTime;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the time of a row from its time column, and from a column of periods or times of day. Thread-safe. */
@@ -54,8 +55,14 @@ final class KeyParser {
         String secondName = options.getSecondTimeColumn();
         secondColumn = secondName == null ? ColumnMapping.ABSENT : file.getColumnIndex(secondName);
         hasPeriods = options.getPeriodColumn() != null;
-        List<String> timesOfDay = options.timeOfDayColumn == null ? List.of() : file.readSampleValues(secondColumn);
-        timeOfDayFormat = new DateFormat(DateOrder.YMD, TimeRanges.areRanges(timesOfDay), false);
+        List<String> timesOfDay = options.timeOfDayColumn == null
+                ? List.of()
+                : Stream.concat(file.readSampleValues(secondColumn).stream(), file.getForms(secondColumn).stream())
+                        .toList();
+        timeOfDayFormat = new DateFormat(
+                DateOrder.YMD,
+                timesOfDay.isEmpty() ? TimeRanges.Kind.NONE : FormatDetector.detectRanges(file, secondColumn),
+                null);
         hasCompactClockTimes = DateFormats.areCompactClockTimes(timesOfDay);
     }
 

@@ -7,6 +7,7 @@ import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FileOptions;
 import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -24,6 +25,16 @@ final class LoadOptions {
     enum Midnight {
         START,
         END
+    }
+
+    enum TimeSuffix {
+        END,
+        OFFSET
+    }
+
+    enum LastRow {
+        TOTAL,
+        READING
     }
 
     @Option(
@@ -64,6 +75,13 @@ final class LoadOptions {
     int firstPeriod = 1;
 
     @Option(
+            names = "--period-numbering",
+            paramLabel = "elapsed|clock",
+            description =
+                    "The numbering on a day with a clock change, where the file does not show it (default: refused).")
+    PeriodResolver.@Nullable Numbering periodNumbering;
+
+    @Option(
             names = "--unpivot",
             paramLabel = "FIRST..LAST",
             description = "The columns of a day's periods, such as h1..h24. Each of their cells becomes a row.")
@@ -83,6 +101,20 @@ final class LoadOptions {
                     "Whether 00:00 starts or ends its date (default: start, or refused if the order implies end).")
     @Nullable
     Midnight midnight;
+
+    @Option(
+            names = "--time-suffix",
+            paramLabel = "end|offset",
+            description = "What follows the dash in 03:00-04:00, where the file does not show it (default: refused).")
+    @Nullable
+    TimeSuffix timeSuffix;
+
+    @Option(
+            names = "--last-row",
+            paramLabel = "total|reading",
+            description = "What a last row is that repeats a time and holds a column's sum (default: refused).")
+    @Nullable
+    LastRow lastRow;
 
     @Option(
             names = "--time-zone",
@@ -172,7 +204,8 @@ final class LoadOptions {
     static ColumnType parseType(String name) {
         List<ColumnType> types = List.of(ColumnType.values());
         return types.stream()
-                .filter(type -> Ascii.equalsIgnoreCase(type.getSqlName(), name))
+                .filter(type -> Ascii.equalsIgnoreCase(type.getSqlName(), name)
+                        || Ascii.equalsIgnoreCase(ColumnTypes.toPgType(type).getCatalogName(), name))
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException(
                         "the type in --column-type must be one of %s, but is \"%s\"",

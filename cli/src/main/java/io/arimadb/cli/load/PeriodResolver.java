@@ -3,24 +3,27 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import io.arimadb.cli.client.InvalidInputException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.zone.ZoneOffsetTransition;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Assigns instants to the periods of days with a clock change. Markets number them in two ways. By elapsed time, a day
  * has the hours 1 to 23 or 1 to 25. By the clock, it has 1 to 24, one of which is absent or repeated (2, 2X).
  */
 record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver resolver) {
-    private enum Numbering {
+    enum Numbering {
         ELAPSED,
         CLOCK
     }
@@ -34,25 +37,38 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
                         row -> new SeriesDay(resolver.getSeries(row), parser.parseDate(row.row())),
                         LinkedHashMap::new,
                         toList()));
-        boolean hasClockNumbering = days.entrySet().stream()
-                .anyMatch(
-                        day -> findNumbering(day.getKey().date, day.getValue()).equals(Optional.of(Numbering.CLOCK)));
+        Set<Numbering> shownNumberings = days.entrySet().stream()
+                .flatMap(day -> findNumbering(day.getKey().date, day.getValue()).stream())
+                .collect(toSet());
         days.forEach((day, dayRows) -> {
-            Optional<Numbering> numbering = findNumbering(day.date, dayRows);
-            if (numbering.map(Numbering.CLOCK::equals).orElse(hasClockNumbering)) {
+            Numbering numbering = findNumbering(day.date, dayRows)
+                    .or(() -> Optional.ofNullable(file.options().periodNumbering))
+                    .or(() -> shownNumberings.stream().findFirst().filter(_ -> shownNumberings.size() == 1))
+                    .orElseGet(() -> checkPrecedeChange(day.date, dayRows));
+            if (numbering == Numbering.CLOCK) {
                 resolver.resolveLocalTimes(dayRows.stream()
                         .map(row -> getClockPeriod(day.date, row, dayRows))
                         .toList());
                 return;
             }
-            if (numbering.isEmpty()) {
-                file.printNotice(
-                        parser.getClockColumn(),
-                        "%s has a clock change and %d periods, but the file ends it earlier; counting its periods from midnight"
-                                .formatted(day.date, parser.createDay(day.date).periodCount()));
-            }
             dayRows.forEach(row -> emitElapsedPeriod(day.date, row));
         });
+    }
+
+    /** Returns either numbering, since they agree until the clocks change, or throws if a row is later. */
+    private Numbering checkPrecedeChange(LocalDate date, List<DeferredRow> rows) {
+        KeyParser.Day day = parser.createDay(date);
+        ZoneRules rules = parser.getTimeParser().getZone().getRules();
+        ZoneOffset firstOffset = rules.getOffset(day.start().minusSeconds(1));
+        for (DeferredRow row : rows) {
+            if (!rules.getValidOffsets(row.localTime()).contains(firstOffset)) {
+                throw resolver.createError(
+                        row,
+                        "%s has a clock change, and the file does not show how its periods are numbered; if they count the %d periods from midnight, pass --period-numbering elapsed; if they follow the clock, pass --period-numbering clock; if the file ignores clock changes, pass --time-zone=%s"
+                                .formatted(date, day.periodCount(), rules.getStandardOffset(day.start())));
+            }
+        }
+        return Numbering.ELAPSED;
     }
 
     private Optional<Numbering> findNumbering(LocalDate date, List<DeferredRow> rows) {
@@ -76,7 +92,12 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
         if (isClock || rows.stream().anyMatch(DeferredRow::isRepeat)) {
             return Optional.of(Numbering.CLOCK);
         }
-        return lastNumber >= periodCount || lastNumber > clockPeriodCount
+        // By the clock, a day in spring lacks either the skipped hour or the one before it.
+        boolean fillsSkippedTime = rows.stream()
+                .anyMatch(row -> findEarlierTime(row)
+                        .filter(time -> hasReadingAt(rows, time))
+                        .isPresent());
+        return readingCount >= periodCount || lastNumber > clockPeriodCount || fillsSkippedTime
                 ? Optional.of(Numbering.ELAPSED)
                 : Optional.empty();
     }
@@ -86,15 +107,22 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
         if (!row.localTime().toLocalDate().equals(date)) {
             throw resolver.createError(row, "the period is not within " + date);
         }
-        ZoneOffsetTransition transition =
-                parser.getTimeParser().getZone().getRules().getTransition(row.localTime());
-        if (transition == null || !transition.isGap() || !row.hasReading()) {
-            return row;
-        }
-        LocalDateTime earlierTime = row.localTime().minus(transition.getDuration());
-        return dayRows.stream().anyMatch(other -> other.localTime().equals(earlierTime))
-                ? row
-                : new DeferredRow(row.row(), earlierTime, row.isRepeat(), true);
+        return findEarlierTime(row)
+                .filter(time ->
+                        dayRows.stream().noneMatch(other -> other.localTime().equals(time)))
+                .map(time -> new DeferredRow(row.row(), time, row.isRepeat(), true))
+                .orElse(row);
+    }
+
+    /** For a reading at a time that clocks skip, returns the time that is earlier by the length of the change. */
+    private Optional<LocalDateTime> findEarlierTime(DeferredRow row) {
+        return Optional.ofNullable(parser.getTimeParser().getZone().getRules().getTransition(row.localTime()))
+                .filter(transition -> transition.isGap() && row.hasReading())
+                .map(transition -> row.localTime().minus(transition.getDuration()));
+    }
+
+    private static boolean hasReadingAt(List<DeferredRow> rows, LocalDateTime time) {
+        return rows.stream().anyMatch(row -> row.hasReading() && row.localTime().equals(time));
     }
 
     private void emitElapsedPeriod(LocalDate date, DeferredRow row) {

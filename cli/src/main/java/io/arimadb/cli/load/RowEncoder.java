@@ -1,13 +1,18 @@
 package io.arimadb.cli.load;
 
+import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Doubles;
+import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
@@ -19,12 +24,21 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one file to the table's types. Thread-safe. */
 final class RowEncoder {
+    /** A marker that also matches other spellings of its number, such as -999.0. */
+    private static final Pattern NUMERIC_MARKER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d{1,2})?([eE][-+]?\\d+)?");
+
+    private static final Pattern SPLIT_NUMBER = Pattern.compile("(^|,)[-+]?[\\d.]+,\\d[\\d.]*(,|$)");
+
     private final SourceFile file;
+    private final double[] numericNullMarkers;
     private final DecimalSeparator decimalSeparator;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
@@ -70,6 +84,13 @@ final class RowEncoder {
                         .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
                         .map(Field::source)
                         .toList());
+        numericNullMarkers = file.options().nullMarkers.stream()
+                .filter(NUMERIC_MARKER.asMatchPredicate())
+                .mapToDouble(Double::parseDouble)
+                .toArray();
+        fields.stream()
+                .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
+                .forEach(this::checkForms);
     }
 
     SourceFile getFile() {
@@ -132,7 +153,7 @@ final class RowEncoder {
             } catch (InvalidInputException e) {
                 // A row with a valid time is data, whatever its label.
                 part.footer.recordInvalidRow(
-                        row, e, rowCount == part.rows.getKeys().getCount() && row.isNote());
+                        row, e, rowCount == part.rows.getKeys().getCount() && row.isNote() && !hasTimeAndReading(row));
                 return;
             }
             part.footer.recordDataRow();
@@ -149,7 +170,7 @@ final class RowEncoder {
             }
             String cell = field.source == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source);
             try {
-                encodeCell(cell, field, part);
+                encodeCell(cell, field, getSeparator(row, field), part);
             } catch (ArimadbException e) {
                 throw file.createCellError(
                         row,
@@ -157,6 +178,62 @@ final class RowEncoder {
                         e.getMessage() + CellAdvice.formatAdvice(file, field.source, field.type, cell));
             }
         }
+    }
+
+    /** A table's only column beside the time holds readings, whatever they look like. */
+    private void checkForms(Field field) {
+        if (field.type != ColumnType.TEXT && file.forms().getCells(field.source).size() == CellForms.MAX_FORM_COUNT) {
+            throw new InvalidInputException(
+                    "%s, column \"%s\": the cells have %d or more different forms, too many for the type %s",
+                    getInput().getPath(),
+                    file.columnNames().get(field.source),
+                    CellForms.MAX_FORM_COUNT,
+                    field.type.getSqlName());
+        }
+        boolean isDeclared = file.options().columnTypes.entrySet().stream()
+                .anyMatch(
+                        entry -> ColumnNames.findIndex(file.columnNames(), FileColumnNames.truncateName(entry.getKey()))
+                                        == field.source
+                                && LoadOptions.parseType(entry.getValue()).isFloatingPoint());
+        if (field.type.isFloatingPoint() && fields.size() > 2 && !isDeclared) {
+            String name = file.columnNames().get(field.source);
+            TypeInference.findIdentifier(file, field.source, field.type).ifPresent(value -> {
+                throw file.createValueError(
+                        field.source,
+                        value,
+                        "the type %s drops leading zeros and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"
+                                .formatted(
+                                        field.type.getSqlName(),
+                                        file.isNewTable()
+                                                ? "pass " + formatOption("--column-type", name + "=text")
+                                                : "use a table in which the column is text",
+                                        formatOption("--column-type", name + "=" + field.type.getSqlName())));
+            });
+        }
+    }
+
+    /** Returns whether the time column of an invalid row has the form of a time, and another column a number. */
+    private boolean hasTimeAndReading(Row fileRow) {
+        List<Row> rows = new ArrayList<>();
+        file.layout().convertRow(fileRow, rows::add);
+        return rows.stream().anyMatch(row -> {
+            String time = row.getCell(keyField.source);
+            boolean isTime = keyParser == null || file.options().serialDates
+                    ? DecimalSeparator.isNumber(time)
+                    : DateFormats.findType(TimeRanges.removeSeparatedEnd(time))
+                            .or(() -> DateFormats.findCompactType(time))
+                            .isPresent();
+            return isTime
+                    && IntStream.range(0, row.cells().size())
+                            .anyMatch(column ->
+                                    column != keyField.source && DecimalSeparator.isNumber(file.getValue(row, column)));
+        });
+    }
+
+    private DecimalSeparator getSeparator(Row row, Field field) {
+        return field.source != ColumnMapping.ABSENT && row.numericCells().test(field.source)
+                ? DecimalSeparator.POINT
+                : decimalSeparator;
     }
 
     private void checkWidth(Row row) {
@@ -178,11 +255,19 @@ final class RowEncoder {
                     names.size(),
                     names);
         }
+        if (cellCount > file.forms().getMinCellCount()
+                && cellCount > names.size()
+                && getInput().findConventionalSeparator().equals(Optional.of(DecimalSeparator.POINT))
+                && SPLIT_NUMBER.matcher(String.join(",", row.cells())).find()) {
+            throw new InvalidInputException(
+                    "%s: the row has more cells than other rows, so a comma may have split a number; quote that number, or remove the final delimiter",
+                    getInput().describeLocation(row));
+        }
     }
 
     private long parseIntegerKey(Row row) {
         try {
-            return parseInteger(row.getCell(keyField.source), keyField.pgType);
+            return parseInteger(row.getCell(keyField.source), getSeparator(row, keyField), keyField.pgType);
         } catch (ArimadbException e) {
             throw file.createCellError(row, keyField.source, e.getMessage());
         }
@@ -197,7 +282,7 @@ final class RowEncoder {
                 || readings.stream().anyMatch(field -> !file.options().isMissing(row.getCell(field.source)));
     }
 
-    private void encodeCell(String cell, Field field, EncodedPart part) {
+    private void encodeCell(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
         CopyBuffer buffer = part.rows;
         if (field.type == ColumnType.TEXT ? cell.isEmpty() : file.options().isMissing(cell)) {
             buffer.writeNull();
@@ -207,28 +292,35 @@ final class RowEncoder {
             String number = field.source == periodColumn
                     ? Integer.toString(KeyParser.parsePeriod(cell).number())
                     : cell;
-            encodeNumber(number, field, part);
+            encodeNumber(number, field, separator, part);
         } else {
             buffer.writeBytes(field.pgType.encodeBinary(field.pgType.parseText(cell, ZoneOffset.UTC)));
         }
     }
 
-    private void encodeNumber(String cell, Field field, EncodedPart part) {
-        if (field.type.isFloatingPoint()) {
-            byte[] bytes = decimalSeparator.normalizeNumber(cell).getBytes(UTF_8);
+    private void encodeNumber(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
+        if (field.source != periodColumn && isNumericNullMarker(cell, separator)) {
+            part.rows.writeNull();
+        } else if (field.type.isFloatingPoint()) {
+            byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
             double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType);
             part.rows.writeDouble(field.type, value);
             part.totals.setValue(field.index, value);
         } else {
-            long value = parseInteger(cell, field.pgType);
+            long value = parseInteger(cell, separator, field.pgType);
             part.rows.writeLong(field.type, value);
             part.totals.setValue(field.index, field.source == periodColumn ? 0 : (double) value);
         }
     }
 
+    private boolean isNumericNullMarker(String cell, DecimalSeparator separator) {
+        Double value = numericNullMarkers.length == 0 ? null : Doubles.tryParse(separator.normalizeNumber(cell));
+        return value != null && Doubles.contains(numericNullMarkers, value);
+    }
+
     /** Accepts 12.0 and 1e+05, as pandas and R write integers. */
-    private long parseInteger(String cell, PgType type) {
-        String text = decimalSeparator.normalizeNumber(cell);
+    private static long parseInteger(String cell, DecimalSeparator separator, PgType type) {
+        String text = separator.normalizeNumber(cell);
         if (text.indexOf('.') >= 0 || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
             try {
                 text = Long.toString(new BigDecimal(text).longValueExact());

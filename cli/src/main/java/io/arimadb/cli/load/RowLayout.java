@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.PeriodColumns;
 import io.arimadb.cli.load.text.PeriodLabel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +34,13 @@ final class RowLayout {
     private final List<String> columnNames = new ArrayList<>();
     private final @Nullable String timeColumn;
 
-    RowLayout(Path path, List<String> fileColumnNames, List<String> dateColumnNames, LoadOptions options) {
+    /** {@code areNamed} is false if {@code fileColumnNames} only number the columns of a file without a header. */
+    RowLayout(
+            Path path,
+            List<String> fileColumnNames,
+            boolean areNamed,
+            List<String> dateColumnNames,
+            LoadOptions options) {
         this.path = path;
         this.fileColumnNames = fileColumnNames;
         for (String filter : options.filters) {
@@ -43,7 +50,7 @@ final class RowLayout {
         }
         dateColumns = dateColumnNames.stream().map(this::getFileColumn).toList();
         unpivotedColumns = options.unpivotRange == null ? List.of() : getFileColumns(options.unpivotRange);
-        periodLabels = getPeriodLabels(options.firstPeriod);
+        periodLabels = getPeriodLabels(areNamed, options);
         copiedColumns = IntStream.range(0, fileColumnNames.size())
                 .filter(column -> !dateColumns.contains(column) && !unpivotedColumns.contains(column))
                 .boxed()
@@ -117,16 +124,29 @@ final class RowLayout {
         }
         copiedColumns.forEach(column -> cells.add(row.getCell(column)));
         if (unpivotedColumns.isEmpty()) {
-            consumer.accept(new Row(row.number(), cells));
+            consumer.accept(new Row(row.number(), cells, index -> isCopiedNumber(row, index)));
         }
         for (int index = 0; index < unpivotedColumns.size(); index++) {
-            String value = row.getCell(unpivotedColumns.get(index));
+            int source = unpivotedColumns.get(index);
+            String value = row.getCell(source);
             if (!value.isEmpty()) {
                 List<String> periodCells = new ArrayList<>(cells);
                 periodCells.addAll(List.of(periodLabels.get(index), value));
-                consumer.accept(new Row(row.number(), periodCells));
+                consumer.accept(new Row(
+                        row.number(),
+                        periodCells,
+                        column -> column == periodCells.size() - 1
+                                ? row.numericCells().test(source)
+                                : isCopiedNumber(row, column)));
             }
         }
+    }
+
+    private boolean isCopiedNumber(Row fileRow, int column) {
+        int index = dateColumns.isEmpty() ? column : column - 1;
+        return index >= 0
+                && index < copiedColumns.size()
+                && fileRow.numericCells().test(copiedColumns.get(index));
     }
 
     private String joinDateParts(Row row) {
@@ -148,12 +168,19 @@ final class RowLayout {
     }
 
     /** Names such as h1 or 02X are the labels. Other names, such as 00:30, are numbered in order. */
-    private List<String> getPeriodLabels(int firstPeriod) {
+    private List<String> getPeriodLabels(boolean areNamed, LoadOptions options) {
         List<String> names = unpivotedColumns.stream().map(fileColumnNames::get).toList();
-        return names.stream().allMatch(name -> PeriodLabel.find(name).isPresent())
+        PeriodColumns.findMisplacedClockTime(names, options.periodMinutes).ifPresent(name -> {
+            throw new InvalidInputException(
+                    "%s: --unpivot counts periods of %d minutes from midnight, which would store the column \"%s\" at another time; check --period-minutes, or name the columns by the numbers of their periods with --columns",
+                    path, options.periodMinutes, name);
+        });
+        return areNamed
+                        && names.stream()
+                                .allMatch(name -> PeriodLabel.find(name).isPresent())
                 ? names
                 : IntStream.range(0, names.size())
-                        .mapToObj(index -> Integer.toString(firstPeriod + index))
+                        .mapToObj(index -> Integer.toString(options.firstPeriod + index))
                         .toList();
     }
 

@@ -82,7 +82,9 @@ final class SchemaInference {
             return types.get(column);
         }
         if (file.options().serialDates) {
-            return values.stream().allMatch(INTEGER.asMatchPredicate()) ? ColumnType.DATE : ColumnType.TIMESTAMP;
+            return file.getForms(column).stream().allMatch(INTEGER.asMatchPredicate())
+                    ? ColumnType.DATE
+                    : ColumnType.TIMESTAMP;
         }
         String name = file.columnNames().get(column);
         String integerOption = formatOption("--column-type", name + "=bigint");

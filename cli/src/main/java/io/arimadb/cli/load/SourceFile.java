@@ -21,12 +21,14 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An input file, seen as the rows that its {@link RowLayout} yields.
  *
  * @param sample about the first {@link InputFile#SAMPLE_ROW_COUNT} of those rows, without a footer
+ * @param forms of all those rows
  * @param units the unit to remove from the cells of a column, by its index
  * @param isNewTable whether the table's schema is inferred from the files
  */
@@ -34,6 +36,7 @@ record SourceFile(
         InputFile input,
         RowLayout layout,
         List<Row> sample,
+        CellForms forms,
         Map<Integer, String> units,
         LoadOptions options,
         boolean isNewTable,
@@ -51,6 +54,7 @@ record SourceFile(
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        input.getNotices().forEach(noticeConsumer);
         List<String> tableNames = existingSchema == null
                 ? List.of()
                 : existingSchema.columns().stream().map(Column::name).toList();
@@ -64,11 +68,13 @@ record SourceFile(
                                 .formatted(dateColumns));
             }
         }
-        RowLayout layout = new RowLayout(path, names, dateColumns, options);
+        RowLayout layout = new RowLayout(
+                path, names, !givenNames.isEmpty() || !input.getHeader().isEmpty(), dateColumns, options);
         SourceFile file = new SourceFile(
                 input,
                 layout,
                 readSample(input, layout),
+                CellForms.scanFile(input, layout, options),
                 new HashMap<>(),
                 options,
                 existingSchema == null,
@@ -87,8 +93,22 @@ record SourceFile(
 
     /** Returns a cell without the unit that --unit names. */
     String getValue(Row row, int column) {
-        String unit = units.isEmpty() ? null : units.get(column);
-        return unit == null ? row.getCell(column) : Quantities.removeUnit(row.getCell(column), unit);
+        return removeUnit(row.getCell(column), column);
+    }
+
+    /** Returns one value of each {@linkplain CellForms form} in the whole column. */
+    List<String> getForms(int column) {
+        return forms.getCells(column).stream()
+                .map(cell -> removeUnit(cell.text(), column))
+                .toList();
+    }
+
+    /** Like {@link #getForms}, without the cells that the file stores as numbers. */
+    List<String> getTextForms(int column) {
+        return forms.getCells(column).stream()
+                .filter(cell -> !cell.isNumeric())
+                .map(cell -> removeUnit(cell.text(), column))
+                .toList();
     }
 
     /** Returns a column's first values that are not missing. Reads past the sample if that has none. */
@@ -138,12 +158,20 @@ record SourceFile(
 
     /** Creates an error about the first cell of {@code column} that holds {@code value}. */
     InvalidInputException createValueError(int column, String value, String problem) {
-        String location = sample.stream()
-                .filter(row -> getValue(row, column).equals(value))
+        String location = Stream.concat(
+                        sample.stream().filter(row -> getValue(row, column).equals(value)),
+                        forms.getCells(column).stream()
+                                .filter(cell -> removeUnit(cell.text(), column).equals(value))
+                                .map(cell -> new Row(cell.rowNumber(), List.of())))
                 .findFirst()
                 .map(input::describeLocation)
                 .orElse(input.getPath().toString());
         return createError(location, columnNames().get(column), value, problem);
+    }
+
+    private String removeUnit(String cell, int column) {
+        String unit = units.isEmpty() ? null : units.get(column);
+        return unit == null ? cell : Quantities.removeUnit(cell, unit);
     }
 
     private static InvalidInputException createError(String location, String columnName, String value, String problem) {

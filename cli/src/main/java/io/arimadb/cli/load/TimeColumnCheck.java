@@ -64,6 +64,16 @@ final class TimeColumnCheck {
         if (isDaily && columns.isPresent()) {
             String first = names.get(columns.get().firstIndex());
             String last = names.get(columns.get().lastIndex());
+            List<String> periodNames =
+                    names.subList(columns.get().firstIndex(), columns.get().lastIndex() + 1);
+            if (PeriodColumns.findMisplacedClockTime(periodNames, columns.get().periodMinutes())
+                    .isPresent()) {
+                reportProblem(
+                        "the file has one row for each day, but its columns \"%s\" to \"%s\" are not the periods from midnight; rewrite it with one row for each time"
+                                .formatted(first, last),
+                        file.isNewTable());
+                return;
+            }
             reportProblem(
                     "the file has one row for each day, with its periods in the columns \"%s\" to \"%s\"; to load a row for each period, pass %s%s"
                             .formatted(

@@ -2,10 +2,12 @@ package io.arimadb.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.cli.load.text.ZoneAbbreviations;
 import io.arimadb.sql.type.DateTimeParser;
 import io.arimadb.sql.type.DateTimes;
@@ -15,7 +17,10 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,7 @@ record TimeParser(
         ZoneAbbreviations abbreviations,
         AtomicReference<@Nullable Boolean> hasOffsets) {
     private static final CharMatcher ZONE_PADDING = CharMatcher.anyOf("() ");
+    private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(UTC?|GMT) ?(?<offset>[-+][\\d:]+)");
 
     /**
      * A time as a cell states it.
@@ -50,7 +56,7 @@ record TimeParser(
     }
 
     ParsedTime parseTime(String text) {
-        if (format.isRange() || format.isSerial()) {
+        if (format.ranges() != TimeRanges.Kind.NONE || format.serialEpoch() != null) {
             return parseIsoText(format.toIsoText(text));
         }
         if (DateFormats.hasCanonicalLayout(text, text.length())) {
@@ -75,8 +81,11 @@ record TimeParser(
         if (DateFormats.isRepeatMarker(zone)) {
             return new ParsedTime(parseLocalMicros(text.substring(0, zoneIndex)), false, true);
         }
-        String zoneId = abbreviations.findOffset(zone).map(ZoneOffset::getId).orElse(zone);
-        long micros = parseInstantMicros(text.endsWith(zoneId) ? text : text.substring(0, zoneIndex) + zoneId);
+        if (zone.indexOf('/') >= 0 && timeZone != null && Ascii.equalsIgnoreCase(zone, timeZone.getId())) {
+            return new ParsedTime(parseLocalMicros(text.substring(0, zoneIndex)), false, false);
+        }
+        long micros =
+                parseInstantMicros(text.substring(0, zoneIndex) + resolveZone(zone, text.substring(0, zoneIndex)));
         if (type != ColumnType.TIMESTAMPTZ
                 && timeZone == null
                 && micros != parseLocalMicros(text.substring(0, zoneIndex))) {
@@ -92,7 +101,7 @@ record TimeParser(
             throw new InvalidInputException(
                     "the suffix marks the hour that repeats when clocks go back; pass the file's zone with --time-zone, and use a timestamptz column");
         }
-        if (timeZone == null && type == ColumnType.TIMESTAMPTZ) {
+        if (timeZone == null && type != ColumnType.DATE) {
             checkOffsetIsConsistent(time.isInstant);
         }
         long micros = time.micros;
@@ -125,11 +134,38 @@ record TimeParser(
 
     /** Returns whether times without an offset have been read as UTC, for lack of --time-zone. */
     boolean hasAssumedUtc() {
-        return Boolean.FALSE.equals(hasOffsets.get());
+        return type == ColumnType.TIMESTAMPTZ && Boolean.FALSE.equals(hasOffsets.get());
     }
 
     ZoneId getZone() {
         return timeZone == null ? ZoneOffset.UTC : timeZone;
+    }
+
+    /** Returns {@code zone} in a form that the SQL parser reads as files mean it. SQL takes UTC+1 for west of Greenwich. */
+    private String resolveZone(String zone, String localTime) {
+        if (zone.isEmpty() || !Character.isLetter(zone.charAt(0)) || zone.equals("Z")) {
+            return zone;
+        }
+        if (zone.indexOf('/') >= 0) {
+            Optional<ZoneId> region = ZoneAbbreviations.findRegion(zone);
+            if (region.isPresent()
+                    && region.get().getRules().getTransition(DateTimes.toLocalDateTime(parseLocalMicros(localTime)))
+                            != null) {
+                throw new InvalidInputException(
+                        "clocks in %s skip this time or show it twice; to resolve it by the order of the rows, pass --time-zone %1$s",
+                        region.get());
+            }
+            return zone;
+        }
+        Matcher prefixed = PREFIXED_OFFSET.matcher(zone);
+        if (prefixed.matches()) {
+            return prefixed.group("offset");
+        }
+        if (CharMatcher.inRange('0', '9').matchesAnyOf(zone)) {
+            throw new InvalidInputException(
+                    "the zone %s is ambiguous; write an offset such as +01:00 or UTC+01:00", zone);
+        }
+        return abbreviations.findOffset(zone).map(ZoneOffset::getId).orElse(zone);
     }
 
     /** Beside times with an offset, those without one are local, and UTC is no safe default. */

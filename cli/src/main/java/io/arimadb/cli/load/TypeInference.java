@@ -9,6 +9,8 @@ import io.arimadb.cli.load.text.Quantities;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,9 +21,6 @@ import java.util.stream.Stream;
  * for the same reason.
  */
 final class TypeInference {
-    /** Identifiers that a double would change: those with leading zeros or more than 15 digits. */
-    private static final Pattern IDENTIFIER = Pattern.compile("0\\d+|\\d{16,}");
-
     private static final Pattern BOOLEAN = Pattern.compile("true|false", Pattern.CASE_INSENSITIVE);
     private static final Pattern MISSING_MARKER =
             Pattern.compile("[^\\p{L}\\p{N}]+|#.*|n[/.]?[ade]\\.?|none|nil|missing|no data", Pattern.CASE_INSENSITIVE);
@@ -37,15 +36,16 @@ final class TypeInference {
             return ColumnType.TEXT;
         }
         if (isMajority(values, DecimalSeparator::isNumber)) {
-            boolean identifiers = values.stream().anyMatch(IDENTIFIER.asMatchPredicate())
-                    && values.stream().allMatch(CharMatcher.inRange('0', '9')::matchesAllOf);
-            return identifiers ? ColumnType.TEXT : ColumnType.DOUBLE_PRECISION;
+            return findIdentifier(file, column, ColumnType.DOUBLE_PRECISION).isPresent()
+                    ? ColumnType.TEXT
+                    : ColumnType.DOUBLE_PRECISION;
         }
-        boolean isRange = TimeRanges.areRanges(values);
-        List<ColumnType> temporalTypes = values.stream()
-                .flatMap(value -> DateFormats.findType(isRange ? TimeRanges.removeEnd(value) : value).stream())
-                .toList();
-        if (2 * temporalTypes.size() >= values.size()) {
+        TimeRanges.Kind ranges = FormatDetector.findRanges(file, column).orElse(TimeRanges.Kind.SEPARATED);
+        Function<String, Optional<ColumnType>> typeFinder = value -> DateFormats.findType(ranges.removeEnd(value));
+        if (isMajority(values, value -> typeFinder.apply(value).isPresent())) {
+            List<ColumnType> temporalTypes = file.getForms(column).stream()
+                    .flatMap(value -> typeFinder.apply(value).stream())
+                    .toList();
             return Stream.of(ColumnType.TIMESTAMPTZ, ColumnType.TIMESTAMP)
                     .filter(temporalTypes::contains)
                     .findFirst()
@@ -60,9 +60,21 @@ final class TypeInference {
         return hasReadings || hasFormulas ? ColumnType.DOUBLE_PRECISION : ColumnType.TEXT;
     }
 
+    /** Returns a value that the floating-point {@code type} would change, if the column holds only digits. */
+    static Optional<String> findIdentifier(SourceFile file, int column, ColumnType type) {
+        List<String> values = file.getForms(column).stream()
+                .filter(MISSING_MARKER.asMatchPredicate().negate())
+                .toList();
+        int exactDigitCount = type == ColumnType.REAL ? 7 : 15;
+        return values.stream()
+                .filter(value -> value.length() > exactDigitCount || (value.length() > 1 && value.startsWith("0")))
+                .findFirst()
+                .filter(_ -> values.stream().allMatch(CharMatcher.inRange('0', '9')::matchesAllOf));
+    }
+
     /** Says so if a column that was inferred to be text holds numbers. */
     static void reportNumbersInText(SourceFile file, int column) {
-        file.readSampleValues(column).stream()
+        file.getForms(column).stream()
                 .filter(TypeInference::isReading)
                 .findFirst()
                 .ifPresent(value -> file.printNotice(

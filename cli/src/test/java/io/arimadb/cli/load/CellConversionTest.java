@@ -250,6 +250,55 @@ class CellConversionTest {
         assertThat(loadIntoTable(TABLE, file, "--time-zone=UTC").rows()).containsExactly("2024-01-31 02:00:00|1");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "03:00-03:30, 03:00, 06:30",
+        "03:00-03:30 23:30-00:00, 03:00, 06:30",
+        "03:00-04:00 03:30-04:00, 03:00, 07:00",
+        "08:00-12:00, 08:00, 20:00"
+    })
+    void refusesIntervalsThatMayBeOffsets(String intervals, String start, String instant) throws Exception {
+        for (String separator : List.of(" ", ",")) {
+            String content = (separator.equals(" ") ? "day,v\n" : "day,interval,v\n")
+                    + intervals.replaceAll("(\\S+) ?", "2024-01-31" + separator + "$1,1\n");
+            String option = separator.equals(" ") ? "--time-column=day" : "--time-of-day-column=interval";
+
+            assertThatThrownBy(() -> loadRows(content, option, "--time-zone=UTC"))
+                    .hasMessageContainingAll("line 2", "--time-suffix end");
+            assertThat(loadRows(content, option, "--time-zone=UTC", "--time-suffix=end")
+                            .getFirst())
+                    .startsWith("2024-01-31 " + start);
+            assertThat(loadRows(content, option, "--time-zone=UTC", "--time-suffix=offset")
+                            .getFirst())
+                    .startsWith("2024-01-31 " + instant);
+        }
+    }
+
+    @Test
+    void decidesBetweenIntervalAndOffsetByForm() throws Exception {
+        assertThat(loadRows("t,v\n2024-01-31 13:00-17:00,1\n")).containsExactly("2024-01-31 13:00:00|1");
+        assertThat(loadRows("t,v\n2024-03-09 06:00:00-06:00,1\n2024-03-10 06:00:00-05:00,2\n"))
+                .containsExactly("2024-03-09 12:00:00+00|1", "2024-03-10 11:00:00+00|2");
+    }
+
+    @Test
+    void readsPrefixedOffsetWithIsoSign() throws Exception {
+        assertThat(loadRows("t,v\n2024-01-15 12:00 UTC+01:00,1\n2024-01-15 12:00 (GMT-5),2\n"))
+                .containsExactly("2024-01-15 11:00:00+00|1", "2024-01-15 17:00:00+00|2");
+        assertThatThrownBy(() -> loadRows("t,v\n2024-01-15 12:00 CET+1,1\n")).hasMessageContaining("line 2");
+    }
+
+    @Test
+    void invalidDateNeverSelectsOrder() {
+        assertThatThrownBy(() -> loadRows("day,v\n28/02/24,1\n30/02/24,2\n"))
+                .hasMessageContaining("--date-order dmy or");
+    }
+
+    @Test
+    void appliesDateOrderToMonthNames() throws Exception {
+        assertThat(loadRows("day,v\n24-Jan-05,1\n", "--date-order=ymd")).containsExactly("2024-01-05|1");
+    }
+
     private List<String> loadRows(String content, String... options) throws Exception {
         return loadIntoNewTable(writeFile(content), options).rows();
     }

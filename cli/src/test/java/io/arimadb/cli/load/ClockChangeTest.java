@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -202,6 +204,30 @@ class ClockChangeTest {
                         "--period-column=Hour",
                         "--period-minutes=60")
                 .assertIsSeries("2024-10-05T14:00", 60, 24);
+    }
+
+    @Test
+    void refusesDayThatDoesNotShowItsNumbering() throws Exception {
+        String hours = IntStream.rangeClosed(4, 23).mapToObj(hour -> " " + hour).collect(joining("", "1 2", ""));
+        Path file = writeTimes("Date,Hour,v", "2024-03-10,", hours);
+        String[] options = {NEW_YORK, "--period-column=Hour", "--period-minutes=60"};
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, options)).hasMessageContaining("--period-numbering elapsed");
+        loadIntoNewTable(file, ObjectArrays.concat(options, "--period-numbering=clock"))
+                .assertIsSeries("2024-03-10T05:00", 60, 22);
+        assertThat(loadIntoNewTable(file, ObjectArrays.concat(options, "--period-numbering=elapsed"))
+                        .rows())
+                .endsWith("2024-03-11 03:00:00+00|23|21");
+
+        Files.writeString(file, "\n2025-03-09,24,22", StandardOpenOption.APPEND);
+        assertThat(loadIntoNewTable(file, options).rows()).contains("2024-03-11 02:00:00+00|23|21");
+    }
+
+    @Test
+    void resolvesRepeatedHourOfRegionInCells() throws Exception {
+        Path file = writeTimes("2024-10-27 ", "01:00 02:00 02:00 03:00".replace(":00", ":00_Europe/Berlin"));
+
+        loadWithAdvice(file).assertIsSeries("2024-10-26T23:00", 60, 4);
     }
 
     private Path writeTimes(String prefix, String times) throws IOException {

@@ -3,6 +3,8 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.sql.token.SqlQuoting.quoteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
@@ -173,6 +175,65 @@ class FileDialectTest {
                         "1970-01-01 00:00:00+00|0|t|x|007",
                         "1970-01-01 00:00:01+00|0.3333333333333333|f|x|007",
                         "1970-01-01 00:00:02+00|NULL|f|x|007");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"time,demand,kvarh\n2024-02-01 00:00,2.5,1\n", "time;demand\n2024-02-01 00:00;2,5\n"})
+    void refusesReadingsBeforeDetectedHeader(String secondExport) throws Exception {
+        Path file =
+                writeFile(CLEAN + secondExport + (secondExport.lines().toList().getLast() + "\n").repeat(20));
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 2", "--header-line 4");
+        assertThat(loadIntoNewTable(file, "--header-line=4").rows()).hasSize(21);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Exported,2024-01-31 14:00,2.5", "Exported,2024-01-32 14:00,2.5,actual"})
+    void neverSkipsTimeAndReadingAsFooter(String lastLine) throws Exception {
+        String rows = "register,time,kwh,quality\n" + "Imported,2024-01-31 13:00,1.5,actual\n".repeat(3);
+        Path file = writeFile(rows + lastLine);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("line 5");
+        assertThat(loadIntoNewTable(writeFile(rows + "Exported,2024-02-01\nTotal,3,4.5"))
+                        .rows())
+                .hasSize(3);
+    }
+
+    @Test
+    void refusesBytesAfterGzipMember() throws Exception {
+        Path file = directory.resolve("data.csv.gz");
+        for (String member : List.of(HEADER, BODY)) {
+            try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file, CREATE, APPEND))) {
+                output.write(member.getBytes(UTF_8));
+            }
+        }
+        assertThat(loadIntoNewTable(file).rows()).isEqualTo(EXPECTED_ROWS);
+
+        Files.writeString(file, BODY, APPEND);
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("cannot read " + file);
+    }
+
+    @Test
+    void refusesZeroBytes() throws Exception {
+        Path padded = writeFile(CLEAN + "2024-01-31 14:00:00,12\0\0\0\0");
+        assertThatThrownBy(() -> loadIntoNewTable(padded)).hasMessageContainingAll("line 4", "zero byte");
+
+        Path file = Files.writeString(directory.resolve("data.csv"), CLEAN, StandardCharsets.UTF_16LE);
+        assertThat(LoadedFile.loadWithAdvice(file).rows()).isEqualTo(EXPECTED_ROWS);
+    }
+
+    @Test
+    void readsParquetNumbersWhateverTheSeparator() throws Exception {
+        Path file = directory.resolve("data.parquet");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("COPY (FROM (VALUES (1, 1.125, -999::DOUBLE), (2, 872, 1.024)) t(ts, a, b)) TO "
+                    + quoteString(file.toString()));
+        }
+
+        assertThat(loadIntoNewTable(file, "--decimal-separator=comma", "--null=-999")
+                        .rows())
+                .containsExactly("1|1.125|NULL", "2|872|1.024");
     }
 
     private Path writeFile(String content) throws IOException {

@@ -71,14 +71,19 @@ class RowSelectionTest {
     /** The longer file has several parts. */
     @ParameterizedTest
     @CsvSource({"6, 0, --time-column=from", "6, 5, --time-column=from", "100000, 0, --time-zone=Europe/London"})
-    void skipsTotalThatHasTime(int rowCount, int totalIndex, String option) throws Exception {
+    void skipsTotalThatHasTimeOnlyOnRequest(int rowCount, int totalIndex, String option) throws Exception {
         ZoneId zone = ZoneId.of(option.contains("zone") ? "Europe/London" : "UTC");
         List<String> lines = new ArrayList<>(IntStream.range(0, rowCount)
                 .mapToObj(index ->
                         LocalDateTime.ofInstant(START.plusHours(index).toInstant(ZoneOffset.UTC), zone) + "," + index)
                 .toList());
         lines.add(START.plusHours(totalIndex) + "," + rowCount * (rowCount - 1L) / 2);
-        LoadedFile loaded = loadIntoNewTable(writeFile("from,kwh", lines), option);
+        Path file = writeFile("from,kwh", lines);
+        assertThatThrownBy(() -> loadIntoNewTable(file, option))
+                .hasMessageContainingAll("line " + (rowCount + 2), "--last-row reading");
+        assertThat(loadIntoNewTable(file, option, "--last-row=reading").rows()).hasSize(rowCount + 1);
+
+        LoadedFile loaded = loadWithAdvice(file, option);
         loaded.assertIsSeries(START.toString(), 60, rowCount);
         assertThat(loaded.getNotice("skipping the total")).contains("line " + (rowCount + 2));
     }

@@ -149,6 +149,27 @@ class TimeLayoutTest {
                 .containsExactly("1|31000", "2|30500");
     }
 
+    @Test
+    void refusesClockLabelsThatDoNotStartAtMidnight() throws Exception {
+        Path file = writeFile(IntStream.range(6, 30)
+                        .mapToObj(hour -> ",%02d:00".formatted(hour % 24))
+                        .collect(joining("", "Date", "\n2024-01-30"))
+                + ",5".repeat(24));
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--unpivot=06:00..05:00", "--period-minutes=60"))
+                .hasMessageContainingAll("\"06:00\"", "--columns");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageNotContaining("--unpivot 06:00");
+    }
+
+    @Test
+    void unpivotsFileWithoutHeader() throws Exception {
+        Path file = writeFile(
+                IntStream.range(0, 23).mapToObj(hour -> "," + hour).collect(joining("", "2024-01-30", ",\n")));
+
+        loadIntoNewTable(file, "--unpivot=column_2..column_25", "--period-minutes=60", "--header-line=0")
+                .assertIsSeries("2024-01-30T00:00", 60, 23);
+    }
+
     private Path writeSeries(String header, String rowFormat, int stepMinutes) throws IOException {
         return writeSeries(header, rowFormat, stepMinutes, index -> index);
     }

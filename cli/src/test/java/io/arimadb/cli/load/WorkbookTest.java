@@ -90,7 +90,9 @@ class WorkbookTest {
             writeRow(sheet, 1, "", "time", "v");
             writeRow(sheet, 2, "", "2024-01-31", "12.5");
         });
-        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-01-31|12.5");
+        LoadedFile loaded = loadIntoNewTable(file);
+        assertThat(loaded.rows()).containsExactly("2024-01-31|12.5");
+        assertThat(loaded.getNotice("ignoring the sheets")).contains("Read me");
     }
 
     @Test
@@ -160,6 +162,57 @@ class WorkbookTest {
         Path file = writeWorkbook(workbook -> writeRow(workbook.newWorksheet("Load"), 0, "1", "2"));
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 1000));
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("cannot read " + file);
+    }
+
+    @Test
+    void examinesAllRowsOfOtherSheets() throws Exception {
+        Path file = writeWorkbook(workbook -> List.of(0, 1100).forEach(emptyRowCount -> {
+            Worksheet sheet = workbook.newWorksheet("From " + emptyRowCount);
+            writeRow(sheet, 0, "ts", "v");
+            for (int row = 1; row <= 1200; row++) {
+                writeRow(sheet, row, Integer.toString(row), row <= emptyRowCount ? "" : "2.5");
+            }
+        }));
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--sheet");
+    }
+
+    @Test
+    void refusesCellThatIsMergedAcrossDataRows() throws Exception {
+        for (boolean isInData : List.of(false, true)) {
+            Path file = writeWorkbook(workbook -> {
+                workbook.newWorksheet("Empty").range(1, 0, 2, 0).merge();
+                Worksheet sheet = workbook.newWorksheet("Load");
+                writeRow(sheet, 0, "feeder", "ts", "v");
+                writeRow(sheet, 1, "North", "1", "2.5");
+                writeRow(sheet, 2, isInData ? "" : "North", "2", "3.5");
+                writeRow(sheet, 4, "Provisional");
+                sheet.range(isInData ? 1 : 4, 0, isInData ? 2 : 6, 0).merge();
+            });
+            if (isInData) {
+                assertThatThrownBy(() -> loadIntoNewTable(file, "--where=feeder=North"))
+                        .hasMessageContainingAll("row 3", "A2:A3");
+            } else {
+                assertThat(loadIntoNewTable(file, "--where=feeder=North").rows())
+                        .hasSize(2);
+            }
+        }
+    }
+
+    @Test
+    void readsNumericCellWhateverTheSeparatorAndType() throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2'><v>10.125</v></c>");
+
+        assertThat(loadIntoNewTable(file, "--column-type=v=text").rows()).containsExactly("1|10.125");
+        assertThat(loadIntoNewTable(file, "--decimal-separator=comma").rows()).containsExactly("1|10.125");
+    }
+
+    @Test
+    void readsSerialDatesInWorkbooksDateSystem() throws Exception {
+        Path file = writeCells("<c r='A2'><v>43860</v></c><c r='B2'><v>5</v></c>");
+        replaceText(file, "xl/workbook.xml", "date1904=\"false\"", "date1904=\"true\"");
+
+        assertThat(loadIntoNewTable(file, "--serial-dates").rows()).containsExactly("2024-01-31|5");
     }
 
     private static void writeRow(Worksheet sheet, int row, String... cells) {

@@ -1,5 +1,8 @@
 package io.arimadb.cli.load.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.io.CountingInputStream;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.arimadb.cli.client.InvalidInputException;
@@ -18,7 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.zip.GZIPInputStream;
+import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** A CSV file, optionally compressed with gzip. Blank rows and the spaces around cells are dropped. */
 final class CsvFile implements InputFile {
@@ -125,9 +129,10 @@ final class CsvFile implements InputFile {
     }
 
     private Reader openReader(InputStream input) throws IOException {
+        InputStream buffered = new BufferedInputStream(input, BUFFER_BYTES);
         PushbackReader reader = new PushbackReader(new InputStreamReader(
-                compressed ? new GZIPInputStream(input, BUFFER_BYTES) : new BufferedInputStream(input, BUFFER_BYTES),
-                encoding.newDecoder()));
+                // The JDK's decoder ignores whatever follows a member and is not another.
+                compressed ? new GzipCompressorInputStream(buffered, true) : buffered, encoding.newDecoder()));
         int first = reader.read();
         if (first >= 0 && first != BYTE_ORDER_MARK) {
             reader.unread(first);
@@ -138,8 +143,14 @@ final class CsvFile implements InputFile {
     private InvalidInputException createReadError(IOException cause) {
         return cause instanceof CharacterCodingException
                 ? new InvalidInputException(
-                        "%s is not %s text; pass its encoding, such as --encoding windows-1252 or --encoding UTF-16",
-                        path, encoding)
+                        "%s is not %s text; pass its encoding, such as %s",
+                        path,
+                        encoding,
+                        Stream.of("windows-1252", "UTF-16", "UTF-8", "windows-31j")
+                                .filter(name -> !name.equals(encoding.name()))
+                                .limit(encoding.equals(UTF_8) ? 2 : 3)
+                                .map(name -> "--encoding " + name)
+                                .collect(joining(" or ")))
                 : new InvalidInputException("cannot read %s: %s", path, cause.getMessage());
     }
 }

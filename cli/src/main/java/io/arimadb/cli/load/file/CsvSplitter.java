@@ -43,12 +43,25 @@ final class CsvSplitter {
             long precedingLineCount = lineCount;
             int end = length < text.length ? length : scanRecords(text);
             remainder = Arrays.copyOfRange(text, end, length);
+            checkHasNoZero(text, end, precedingLineCount);
             if (end > 0 || length == 0) {
                 return length == 0 ? null : new Block(text, end, precedingLineCount);
             }
         }
         throw new IOException("the record on line %d exceeds %d characters; a closing quote may be missing"
                 .formatted(lineCount + 1, MAX_RECORD_LENGTH));
+    }
+
+    /** Zeros would be trimmed like spaces, which makes a reading that a crash has cut short look whole. */
+    private static void checkHasNoZero(char[] text, int length, long precedingLineCount) throws IOException {
+        for (int index = 0; index < length; index++) {
+            if (text[index] == 0) {
+                throw new IOException(
+                        "line %d has a zero byte, so the file is damaged or has another encoding; for UTF-16 without a byte-order mark, pass --encoding UTF-16LE or --encoding UTF-16BE"
+                                .formatted(precedingLineCount
+                                        + new String(text, 0, index + 1).lines().count()));
+            }
+        }
     }
 
     /** Returns the end of the last whole record, and adds the lines before it to {@code lineCount}. */

@@ -15,6 +15,9 @@ record Header(List<String> names, long firstDataLine) {
     /** Applies {@code options} to the first {@code rows} that are not blank, and detects what they leave open. */
     static Header find(Path path, List<Row> rows, FileOptions options) {
         Optional<Row> row = findRow(path, rows, options.headerLine);
+        if (options.headerLine == null) {
+            row.ifPresent(header -> checkSkippedRows(path, rows, header.number(), options.dataLine));
+        }
         return new Header(
                 row.map(header -> header.cells().subList(0, header.getWidth())).orElse(List.of()),
                 Math.max(options.dataLine, row.map(Row::number).orElse(0L) + 1));
@@ -26,6 +29,16 @@ record Header(List<String> names, long firstDataLine) {
                 && (names.isEmpty()
                         || !row.getCell(0).equals(names.getFirst())
                         || !row.cells().equals(names));
+    }
+
+    private static void checkSkippedRows(Path path, List<Row> rows, long headerLine, long dataLine) {
+        for (Row row : rows) {
+            if (row.number() >= dataLine && row.number() < headerLine && row.resemblesReading()) {
+                throw new InvalidInputException(
+                        "%s, line %d: this row may hold a reading, but the column names of the later rows are on line %d. Load exports with different columns or delimiters from separate files; to skip all lines before the names, pass --header-line %3$d",
+                        path, row.number(), headerLine);
+            }
+        }
     }
 
     private static Optional<Row> findRow(Path path, List<Row> rows, @Nullable Integer headerLine) {

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -50,6 +51,16 @@ public interface InputFile {
 
     /** Returns the decimal separator that files of this dialect normally use, if there is one. */
     Optional<DecimalSeparator> findConventionalSeparator();
+
+    /** Returns the day that has the serial number 0. */
+    default LocalDate getSerialEpoch() {
+        return LocalDate.of(1899, 12, 30);
+    }
+
+    /** Describes the content that is not loaded. */
+    default List<String> getNotices() {
+        return List.of();
+    }
 
     /** Names a row's location for an error message. */
     String describeLocation(Row row);

@@ -6,18 +6,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** A Parquet file. Its values are read as text, which is exact, so that CSV's rules and messages apply to them. */
 final class ParquetFile implements InputFile {
     private static final long CELLS_PER_PART = 1 << 19;
+    private static final Pattern NUMERIC_TYPE = Pattern.compile("FLOAT|DOUBLE|DECIMAL\\(.*\\)|U?(\\w+INT|INTEGER)");
 
     private final Path path;
     private final String source;
     private final List<String> header = new ArrayList<>();
+    private final BitSet numericColumns = new BitSet();
     private final List<Row> sample = new ArrayList<>();
     private final long byteCount;
     private long rowCount;
@@ -26,8 +30,11 @@ final class ParquetFile implements InputFile {
         this.path = path;
         source = EmbeddedDuckDb.quotePath(path) + ", hive_partitioning = false";
         byteCount = Files.size(path);
-        EmbeddedDuckDb.runQuery(
-                path, "DESCRIBE FROM read_parquet(" + source + ")", result -> header.add(result.getString(1)));
+        EmbeddedDuckDb.runQuery(path, "DESCRIBE FROM read_parquet(" + source + ")", result -> {
+            numericColumns.set(
+                    header.size(), NUMERIC_TYPE.matcher(result.getString(2)).matches());
+            header.add(result.getString(1));
+        });
         EmbeddedDuckDb.runQuery(
                 path, "SELECT count(*) FROM read_parquet(" + source + ")", result -> rowCount = result.getLong(1));
         new Part(0, SAMPLE_ROW_COUNT).readRows(sample::add);
@@ -93,7 +100,7 @@ final class ParquetFile implements InputFile {
                 for (int index = 0; index < cells.length; index++) {
                     cells[index] = result.getString(index + 2);
                 }
-                consumer.accept(new Row(result.getLong(1) + 1, Arrays.asList(cells)));
+                consumer.accept(new Row(result.getLong(1) + 1, Arrays.asList(cells), numericColumns::get));
             });
         }
     }

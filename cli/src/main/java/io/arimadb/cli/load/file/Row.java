@@ -1,9 +1,13 @@
 package io.arimadb.cli.load.file;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.cli.load.text.Quantities;
 import io.arimadb.cli.load.text.TimeRanges;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -11,11 +15,18 @@ import java.util.stream.IntStream;
  * A row of a file, as text. An empty cell is an empty string.
  *
  * @param number the line of a CSV file or the row of a worksheet or Parquet file, counted from 1
+ * @param numericCells the indexes of the cells that the file stores as numbers. Their text has a decimal point.
  */
-public record Row(long number, List<String> cells) {
+public record Row(long number, List<String> cells, IntPredicate numericCells) {
+    private static final Splitter ANY_DELIMITER =
+            Splitter.on(CharMatcher.anyOf(",;\t|")).trimResults(CharMatcher.anyOf(" \""));
     private static final Pattern NOTE_LABEL = Pattern.compile(
             "((grand )?totals?|sum|average|mean|min(imum)?|max(imum)?|count|exported|created|generated)\\b.*|[^\\d].*:|# .*",
             Pattern.CASE_INSENSITIVE);
+
+    public Row(long number, List<String> cells) {
+        this(number, cells, _ -> false);
+    }
 
     /** Returns an empty string past the last cell. */
     public String getCell(int index) {
@@ -24,9 +35,12 @@ public record Row(long number, List<String> cells) {
 
     /** Returns whether a cell holds a number or a date, as opposed to a label. */
     boolean hasValue(int index) {
-        return DecimalSeparator.isNumber(getCell(index))
-                || DateFormats.findType(TimeRanges.removeSeparatedEnd(getCell(index)))
-                        .isPresent();
+        return isValue(getCell(index));
+    }
+
+    /** Returns whether the row has the form of a time with a reading, with its file's delimiter or with another. */
+    public boolean resemblesReading() {
+        return resemblesReading(cells) || resemblesReading(ANY_DELIMITER.splitToList(String.join(",", cells)));
     }
 
     public boolean hasValues() {
@@ -47,5 +61,24 @@ public record Row(long number, List<String> cells) {
             width--;
         }
         return width;
+    }
+
+    private static boolean resemblesReading(List<String> cells) {
+        List<String> texts = cells.stream().filter(cell -> !cell.isEmpty()).toList();
+        return texts.size() >= 2
+                && (isValue(texts.getFirst())
+                        || texts.stream().filter(DecimalSeparator::isNumber).count() * 2 > texts.size()
+                        || (texts.stream().anyMatch(Row::isTime)
+                                && texts.stream()
+                                        .anyMatch(text -> DecimalSeparator.isNumber(text)
+                                                || Quantities.findUnit(text).isPresent())));
+    }
+
+    private static boolean isValue(String cell) {
+        return DecimalSeparator.isNumber(cell) || isTime(cell);
+    }
+
+    private static boolean isTime(String cell) {
+        return DateFormats.findType(TimeRanges.removeSeparatedEnd(cell)).isPresent();
     }
 }

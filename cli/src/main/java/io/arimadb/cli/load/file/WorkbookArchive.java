@@ -2,6 +2,10 @@ package io.arimadb.cli.load.file;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.arimadb.cli.client.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,24 +14,36 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Scanner;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 
 /**
  * What the worksheet reader cannot take from a workbook's XML itself.
  *
  * @param readablePath the workbook, or a temporary copy in which ISO date cells, which the reader rejects, are text
  * @param isCalculated false if the workbook's writer left the formulas to the application that opens it
+ * @param sheets by the id of their relationship to the workbook
  */
-record WorkbookArchive(Path readablePath, boolean isCalculated) {
-    private static final int SCANNED_BYTES = 1 << 20;
+record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, SheetEntry> sheets) {
+    /** {@code mergedRanges} maps the rows of a merged cell, but for its first, to a reference such as A2:A49. */
+    record SheetEntry(String name, boolean hasIsoDates, RangeMap<Long, String> mergedRanges) {}
+
+    private static final Pattern CELL_RANGE = Pattern.compile("[$A-Z]+(?<first>\\d{1,9}):[$A-Z]+(?<last>\\d{1,9})");
     private static final Pattern ISO_DATE_CELL = Pattern.compile("(<(\\w+:)?c\\s[^<>]*\\bt=)[\"']d[\"']");
-    private static final Pattern UNCALCULATED = Pattern.compile("fullCalcOnLoad=[\"'](1|true)");
 
     static WorkbookArchive open(Path path) throws IOException {
         try (ZipFile archive = new ZipFile(path.toFile())) {
@@ -37,23 +53,83 @@ record WorkbookArchive(Path readablePath, boolean isCalculated) {
                     .orElseThrow(() -> new InvalidInputException(
                             "%s is a ZIP archive, or a spreadsheet in another format than .xlsx; extract it, or save it as .xlsx or CSV",
                             path));
-            List<ZipEntry> sheetsWithDates = new ArrayList<>();
-            for (ZipEntry entry : Collections.list(archive.entries())) {
-                if (entry.getName().startsWith("xl/worksheets/") && findPattern(archive, entry, ISO_DATE_CELL)) {
-                    sheetsWithDates.add(entry);
+            Map<String, String> targets = new HashMap<>();
+            visitElements(archive, workbook.getName().replace("xl/", "xl/_rels/") + ".rels", element -> {
+                if (getAttribute(element, "Type").endsWith("/worksheet")) {
+                    String target = getAttribute(element, "Target");
+                    targets.put(
+                            getAttribute(element, "Id"), target.startsWith("/") ? target.substring(1) : "xl/" + target);
                 }
+            });
+            Map<String, SheetEntry> sheets = new HashMap<>();
+            for (Map.Entry<String, String> target : targets.entrySet()) {
+                sheets.put(target.getKey(), scanSheet(archive, target.getValue()));
             }
+            List<ZipEntry> sheetsWithDates = sheets.values().stream()
+                    .filter(SheetEntry::hasIsoDates)
+                    .map(sheet -> archive.getEntry(sheet.name))
+                    .toList();
+            Set<String> recalculationFlags = new HashSet<>();
+            visitElements(
+                    archive,
+                    workbook.getName(),
+                    element -> recalculationFlags.add(getAttribute(element, "fullCalcOnLoad")));
             return new WorkbookArchive(
                     sheetsWithDates.isEmpty() ? path : copyWithTextDates(archive, sheetsWithDates),
-                    !findPattern(archive, workbook, UNCALCULATED));
+                    Collections.disjoint(recalculationFlags, Set.of("1", "true")),
+                    sheets);
         }
     }
 
-    private static boolean findPattern(ZipFile archive, ZipEntry entry, Pattern pattern) throws IOException {
-        try (InputStream input = archive.getInputStream(entry)) {
-            return pattern.matcher(new String(input.readNBytes(SCANNED_BYTES), ISO_8859_1))
-                    .find();
+    RangeMap<Long, String> getMergedRanges(String sheetId) throws IOException {
+        SheetEntry sheet = sheets.get(sheetId);
+        if (sheet == null) {
+            throw new IOException("the relationship " + sheetId + " is not a worksheet");
         }
+        return sheet.mergedRanges;
+    }
+
+    private static SheetEntry scanSheet(ZipFile archive, String name) throws IOException {
+        Set<String> cellTypes = new HashSet<>();
+        RangeMap<Long, String> mergedRanges = TreeRangeMap.create();
+        visitElements(archive, name, element -> {
+            if (element.getLocalName().equals("c")) {
+                cellTypes.add(getAttribute(element, "t"));
+            } else if (element.getLocalName().equals("mergeCell")) {
+                Matcher range = CELL_RANGE.matcher(getAttribute(element, "ref"));
+                if (range.matches()) {
+                    long firstRow = Long.parseLong(range.group("first"));
+                    long lastRow = Long.parseLong(range.group("last"));
+                    mergedRanges.put(
+                            Range.openClosed(Math.min(firstRow, lastRow), Math.max(firstRow, lastRow)), range.group());
+                }
+            }
+        });
+        return new SheetEntry(name, cellTypes.contains("d"), mergedRanges);
+    }
+
+    private static void visitElements(ZipFile archive, String name, Consumer<XMLStreamReader> visitor)
+            throws IOException {
+        ZipEntry entry = archive.getEntry(name);
+        if (entry == null) {
+            throw new IOException("the entry " + name + " is missing");
+        }
+        XMLInputFactory factory = XMLInputFactory.newFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        try (InputStream input = archive.getInputStream(entry)) {
+            XMLStreamReader reader = factory.createXMLStreamReader(input);
+            while (reader.hasNext()) {
+                if (reader.next() == XMLStreamConstants.START_ELEMENT) {
+                    visitor.accept(reader);
+                }
+            }
+        } catch (XMLStreamException e) {
+            throw new IOException(name + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static String getAttribute(XMLStreamReader element, String name) {
+        return Strings.nullToEmpty(element.getAttributeValue(null, name));
     }
 
     private static Path copyWithTextDates(ZipFile archive, List<ZipEntry> sheets) throws IOException {

@@ -22,7 +22,6 @@ final class WorkbookCells {
     /** A digit placeholder, other than for fractions of a second, makes the format's letters a unit, as in 0.0 kWh. */
     private static final Pattern NUMBER_FORMAT = Pattern.compile("(?<!s\\]?[.,]0{0,8})0|[#?]|general");
 
-    private static final Pattern LIKE_GROUPED_INTEGER = Pattern.compile("-?\\d{1,3}\\.\\d{3}");
     /** The first serial number after the year 9999. */
     private static final BigDecimal SERIAL_LIMIT = BigDecimal.valueOf(2_958_466);
 
@@ -76,9 +75,7 @@ final class WorkbookCells {
             }
             return time.toLocalDate() + (hasTime || !isMidnight ? " " + time.toLocalTime() : "");
         }
-        String text = number.toString();
-        // The zero keeps 1.024 from being ambiguous between the decimal separators.
-        return LIKE_GROUPED_INTEGER.matcher(text).matches() ? text + "0" : text;
+        return number.toString();
     }
 
     /** Formats elapsed time, as in [h]:mm, with hours that continue past 24. */

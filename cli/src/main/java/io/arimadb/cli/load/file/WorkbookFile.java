@@ -2,11 +2,14 @@ package io.arimadb.cli.load.file;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.RangeMap;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +36,9 @@ final class WorkbookFile implements InputFile {
     private final int firstColumn;
     private final Header header;
     private final List<Row> sample;
+    private final RangeMap<Long, String> mergedRanges;
+    private final boolean isDate1904;
+    private final List<String> notices = new ArrayList<>();
 
     private record Part(List<Row> rows, long byteCount) implements FilePart {
         @Override
@@ -59,6 +65,9 @@ final class WorkbookFile implements InputFile {
             throw createReadError(e);
         }
         sheetName = openWorkbook(workbook -> chooseSheet(workbook, options.sheet));
+        mergedRanges = openWorkbook(workbook -> archive.getMergedRanges(
+                workbook.findSheet(sheetName).orElseThrow().getId()));
+        isDate1904 = openWorkbook(ReadableWorkbook::isDate1904);
         List<Row> rows = openWorkbook(workbook -> readFirstRows(workbook, sheetName));
         firstColumn = rows.stream()
                 .mapToInt(row -> Iterables.indexOf(row.cells(), cell -> !cell.isEmpty()))
@@ -90,6 +99,16 @@ final class WorkbookFile implements InputFile {
     }
 
     @Override
+    public LocalDate getSerialEpoch() {
+        return isDate1904 ? LocalDate.of(1904, 1, 1) : InputFile.super.getSerialEpoch();
+    }
+
+    @Override
+    public List<String> getNotices() {
+        return notices;
+    }
+
+    @Override
     public String describeLocation(Row row) {
         return "%s, sheet \"%s\", row %d".formatted(path, sheetName, row.number());
     }
@@ -110,10 +129,22 @@ final class WorkbookFile implements InputFile {
     }
 
     private List<Row> getDataRows(List<Row> rows) {
-        return rows.stream()
+        List<Row> dataRows = rows.stream()
                 .map(row -> alignRow(row, header.names().size()))
                 .filter(row -> row.getWidth() > 0 && header.isDataRow(row))
                 .toList();
+        dataRows.forEach(this::checkIsNotMerged);
+        return dataRows;
+    }
+
+    /** Only the first row of a merged cell stores its value, which may be a label of all its rows or their total. */
+    private void checkIsNotMerged(Row row) {
+        String range = mergedRanges.get(row.number());
+        if (range != null && row.hasValues()) {
+            throw new InvalidInputException(
+                    "%s: the cells %s are merged; unmerge them, and write a value in each row",
+                    describeLocation(row), range);
+        }
     }
 
     /** Drops the columns left of the table, and restores the empty cells that a worksheet omits. */
@@ -122,27 +153,33 @@ final class WorkbookFile implements InputFile {
                 row.number(),
                 IntStream.range(firstColumn, Math.max(row.getWidth(), firstColumn + minWidth))
                         .mapToObj(row::getCell)
-                        .toList());
+                        .toList(),
+                index -> row.numericCells().test(firstColumn + index));
     }
 
     /** Beside a sheet with rows of several values, such as a time and a reading, the other sheets are notes. */
     private String chooseSheet(ReadableWorkbook workbook, @Nullable String requestedName) throws IOException {
         List<String> names = new ArrayList<>();
         List<String> tableNames = new ArrayList<>();
+        List<String> ignoredNames = new ArrayList<>();
         for (Sheet sheet : workbook.getSheets().toList()) {
-            List<Row> rows = sheet.getVisibility() == SheetVisibility.VISIBLE
-                            || sheet.getName().equals(requestedName)
-                    ? readFirstRows(workbook, sheet.getName())
-                    : List.of();
-            if (!rows.isEmpty()) {
-                names.add(sheet.getName());
+            if (!hasRow(workbook, sheet.getName(), _ -> true)) {
+                continue;
             }
-            if (rows.stream()
-                    .anyMatch(row -> IntStream.range(0, row.getWidth())
-                                    .filter(row::hasValue)
-                                    .count()
-                            >= 2)) {
-                tableNames.add(sheet.getName());
+            ignoredNames.add(sheet.getName());
+            if (sheet.getVisibility() == SheetVisibility.VISIBLE
+                    || sheet.getName().equals(requestedName)) {
+                names.add(sheet.getName());
+                if (requestedName == null
+                        && hasRow(
+                                workbook,
+                                sheet.getName(),
+                                row -> IntStream.range(0, row.getWidth())
+                                                .filter(row::hasValue)
+                                                .count()
+                                        >= 2)) {
+                    tableNames.add(sheet.getName());
+                }
             }
         }
         if (names.isEmpty()) {
@@ -154,7 +191,18 @@ final class WorkbookFile implements InputFile {
         if (candidates.size() != 1) {
             throw new InvalidInputException("%s has data in the sheets %s; choose one with --sheet", path, names);
         }
+        ignoredNames.removeAll(candidates);
+        if (requestedName == null && !ignoredNames.isEmpty()) {
+            notices.add("%s: ignoring the sheets %s, which are hidden or have no readings; to load one, pass --sheet"
+                    .formatted(path, ignoredNames));
+        }
         return candidates.getFirst();
+    }
+
+    private boolean hasRow(ReadableWorkbook workbook, String name, Predicate<Row> condition) throws IOException {
+        try (Stream<Row> rows = streamRows(workbook, name)) {
+            return rows.anyMatch(condition);
+        }
     }
 
     private List<Row> readFirstRows(ReadableWorkbook workbook, String name) throws IOException {
@@ -171,7 +219,10 @@ final class WorkbookFile implements InputFile {
                         row.getRowNum(),
                         row.stream()
                                 .map(cell -> WorkbookCells.formatCell(cell, archive.isCalculated()))
-                                .toList()))
+                                .toList(),
+                        index -> row.getOptionalCell(index)
+                                .filter(cell -> cell.getValue() instanceof BigDecimal)
+                                .isPresent()))
                 .filter(row -> row.getWidth() > 0);
     }
 

@@ -1,18 +1,19 @@
 package io.arimadb.cli.load.text;
 
 import io.arimadb.cli.client.InvalidInputException;
-import java.time.LocalDateTime;
+import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one column writes its dates and times, where a single cell does not show it.
  *
- * @param isRange whether each cell is an interval, whose start is the value
- * @param isSerial whether numbers are a spreadsheet's serial dates, in the 1900 date system
+ * @param ranges the cells that are intervals, whose start is the value
+ * @param serialEpoch the day of the number 0, if numbers are a spreadsheet's serial dates
  */
-public record DateFormat(DateOrder order, boolean isRange, boolean isSerial) {
-    private static final LocalDateTime SERIAL_EPOCH = LocalDateTime.of(1899, 12, 30, 0, 0);
+public record DateFormat(
+        DateOrder order, TimeRanges.Kind ranges, @Nullable LocalDate serialEpoch) {
     private static final Pattern SERIAL_DATE = Pattern.compile("\\d{5}([.,]\\d*)?");
     private static final double SERIAL_1970 = 25_569;
     private static final double SERIAL_2100 = 73_051;
@@ -25,13 +26,14 @@ public record DateFormat(DateOrder order, boolean isRange, boolean isSerial) {
 
     /** Rewrites {@code text} as ISO 8601. A serial date is rounded to a second. */
     public String toIsoText(String text) {
-        if (!isSerial) {
-            return DateFormats.toIsoText(isRange ? TimeRanges.removeEnd(text) : text, order);
+        if (serialEpoch == null) {
+            return DateFormats.toIsoText(ranges.removeEnd(text), order);
         }
         if (!SERIAL_DATE.matcher(text).matches()) {
             throw new InvalidInputException("expected a serial date of five digits, as --serial-dates is given");
         }
-        return SERIAL_EPOCH
+        return serialEpoch
+                .atStartOfDay()
                 .plusSeconds(Math.round(parseDays(text) * SECONDS_PER_DAY))
                 .format(DateTimeFormatter.ISO_LOCAL_DATE_TIME);
     }

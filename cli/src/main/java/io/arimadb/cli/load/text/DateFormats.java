@@ -108,19 +108,20 @@ public final class DateFormats {
         return isoText.length();
     }
 
-    /** Returns the orders in which {@code text} is a valid date; none if it is not a date whose order can vary. */
-    public static Set<DateOrder> findValidOrders(String text) {
+    /** Returns the orders that {@code text} may have; none if it is not a date whose order can vary. 30/02/24 is a likelier mistake than a date in 2030, so it does not rule out DMY. */
+    public static Set<DateOrder> findPossibleOrders(String text) {
         Set<DateOrder> orders = EnumSet.noneOf(DateOrder.class);
         Matcher matcher = DATE_TIME.matcher(text);
         if (!startsWithYear(text) && matcher.matches() && matcher.group("first") != null) {
             Arrays.stream(DateOrder.values())
-                    .filter(order -> findDate(matcher, order).isPresent())
+                    .filter(order -> order.isPlausible(
+                            List.of(matcher.group("first"), matcher.group("second"), matcher.group("third"))))
                     .forEach(orders::add);
         }
         return orders;
     }
 
-    /** Rewrites {@code text}. The order applies only to a date of three numbers that does not start with four digits. */
+    /** Rewrites {@code text}. The order applies only to a date that has no year of four digits at its start, or after the name of a month. */
     public static String toIsoText(String text, DateOrder order) {
         if (isIsoText(text)) {
             return text;
@@ -137,7 +138,9 @@ public final class DateFormats {
         LocalDate date = findDate(matcher, order)
                 .orElseThrow(() -> new InvalidInputException(
                         "not a valid date%s",
-                        findValidOrders(text).isEmpty() ? "" : " in the order " + order + " (see --date-order)"));
+                        findPossibleOrders(text).stream().allMatch(order::equals)
+                                ? ""
+                                : " in the order " + order + " (see --date-order)"));
         if (matcher.group("hour") == null) {
             return date.toString();
         }
@@ -209,6 +212,9 @@ public final class DateFormats {
         // "Jan 2024" is the first day of the month, but the number in "Jan 24" may be a day or a year.
         if (days.isEmpty() && year.length() == 4) {
             return DateOrder.YMD.findDate(List.of(year, month, "1"));
+        }
+        if (order == DateOrder.YMD && year.length() == 2 && matcher.group("dayBefore") != null && days.size() == 1) {
+            return order.findDate(List.of(days.getFirst(), month, year));
         }
         return days.size() == 1 ? DateOrder.YMD.findDate(List.of(year, month, days.getFirst())) : Optional.empty();
     }

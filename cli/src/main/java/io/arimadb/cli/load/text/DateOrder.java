@@ -2,6 +2,7 @@ package io.arimadb.cli.load.text;
 
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,6 +11,14 @@ public enum DateOrder {
     DMY,
     MDY,
     YMD;
+
+    /** Returns whether each of the three {@code fields} is in its range, even if the month lacks that day. */
+    boolean isPlausible(List<String> fields) {
+        int month = Integer.parseInt(fields.get(name().indexOf('M')));
+        List<String> inJanuary = new ArrayList<>(fields);
+        inJanuary.set(name().indexOf('M'), "1");
+        return month >= 1 && month <= 12 && findDate(inJanuary).isPresent();
+    }
 
     /** Returns the date that the three {@code fields} denote in this order. Two-digit years are 1970 to 2069. */
     Optional<LocalDate> findDate(List<String> fields) {

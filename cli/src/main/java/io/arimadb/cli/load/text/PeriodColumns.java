@@ -3,11 +3,17 @@ package io.arimadb.cli.load.text;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The consecutive columns, such as h1 to h24 or 00:30 to 24:00, of a file that has one row for each day. */
 public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
     public static final int MINUTES_PER_DAY = 1440;
+
+    private static final Pattern CLOCK_TIME =
+            Pattern.compile("(?i)(?<hour>\\d{1,2}):(?<minute>\\d{2})(:\\d{2})?(?<afternoon> *pm)?");
+    private static final Pattern MERIDIEM = Pattern.compile("(?i)\\d *[ap]m");
 
     /** Finds columns among {@code names} that number the periods of a whole day. */
     public static Optional<PeriodColumns> find(List<String> names) {
@@ -29,6 +35,27 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
         return IntStream.of(60, 30, 15, 10, 5)
                 .filter(minutes -> Math.abs(periodCount * minutes - MINUTES_PER_DAY) <= 60)
                 .findFirst();
+    }
+
+    /** Returns the first of {@code names} that is a time of day outside its period, counted from midnight. */
+    public static Optional<String> findMisplacedClockTime(List<String> names, int periodMinutes) {
+        for (int index = 0; index < names.size(); index++) {
+            Matcher clock = CLOCK_TIME.matcher(names.get(index));
+            if (clock.find()) {
+                int hour = Integer.parseInt(clock.group("hour"));
+                int minutes = 60 * hour + Integer.parseInt(clock.group("minute"));
+                boolean hasMeridiem = MERIDIEM.matcher(names.get(index)).find();
+                // Only a rotation by exactly 12 hours would go unnoticed on a 12-hour clock, so its first name is
+                // checked.
+                boolean startsAtNoon = index == 0 && clock.group("afternoon") != null;
+                if (startsAtNoon
+                        || Math.floorMod(minutes - index * periodMinutes, MINUTES_PER_DAY / (hasMeridiem ? 2 : 1))
+                                > periodMinutes) {
+                    return Optional.of(names.get(index));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private static boolean isSuccessor(String previousName, String name) {

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,55 +15,85 @@ public final class TimeRanges {
     private static final Pattern SEPARATED_RANGE = Pattern.compile(
             "(?<start>\\w.{3,39}?)(\\h+(-|to)\\h+|\\h*[–—]\\h*|(?<=:\\d\\d|Z)[-/](?=\\d+[-./]\\d))(?<end>\\w.{3,39})");
 
-    private static final Pattern CLOCK_RANGE =
-            Pattern.compile("(?<start>.*?(?<startClock>\\d{1,2}:\\d{2})(:00)?)-(?<endClock>\\d{1,2}:\\d{2})(:00)?");
+    private static final Pattern CLOCK_RANGE = Pattern.compile(
+            "(?<start>[^:]*?(?<iso>\\dT)?(?<startClock>\\d{1,2}:\\d{2})(?<startSeconds>:\\d{2})?)-(?<endClock>\\d{1,2}:\\d{2})(?<endSeconds>:\\d{2})?");
+    private static final int MAX_SHORT_RANGE_MINUTES = 120;
+    private static final int MAX_OFFSET_MINUTES = 12 * 60;
+    /** The offsets west of Greenwich that are not whole hours: Newfoundland, Venezuela and the Marquesas. */
+    private static final Set<Integer> FRACTIONAL_OFFSET_MINUTES = Set.of(150, 210, 270, 570);
+
     private static final Pattern TEXT_AFTER_CLOCK = Pattern.compile("[^:]*:\\d{2}(:\\d{2}(\\.\\d+)?)?(?<suffix>.*)");
+
+    /** The ranges that a column holds. */
+    public enum Kind {
+        NONE,
+        /** Only those that cannot be a time with an offset. */
+        SEPARATED,
+        /** Also those such as 01:00-02:00. */
+        CLOCK;
+
+        /** Returns the start of {@code text} if it is such a range, and otherwise {@code text}. */
+        public String removeEnd(String text) {
+            String start = this == NONE ? text : removeSeparatedEnd(text);
+            if (this != CLOCK || !start.equals(text)) {
+                return start;
+            }
+            Matcher matcher = CLOCK_RANGE.matcher(text);
+            return matcher.matches() ? matcher.group("start") : text;
+        }
+    }
+
+    /** The two clock times of a cell, in minutes. {@code isIso} holds for T04:00-05:00 and 04:00:00-05:00. */
+    private record ClockPair(int start, int end, boolean isIso) {
+        int getLength() {
+            return Math.floorMod(end - start, PeriodColumns.MINUTES_PER_DAY);
+        }
+
+        /** The minutes of a local mean time, such as -04:56, are seldom a multiple of five. */
+        boolean mayEndWithOffset() {
+            return end <= MAX_OFFSET_MINUTES
+                    && (end % 60 == 0 || FRACTIONAL_OFFSET_MINUTES.contains(end) || (isIso && end % 5 != 0));
+        }
+    }
 
     private TimeRanges() {}
 
     /**
-     * Returns whether {@code values} are ranges. The end of 01:00-02:00 has the form of a UTC offset, but an offset
-     * does not advance with the time, whereas each range ends where another starts.
+     * Returns the kind of a column's ranges, or nothing if the ends of {@code values} such as 01:00-02:00 may also be UTC
+     * offsets. An offset does not advance with the time, whereas a range ends where another starts.
      */
-    public static boolean areRanges(List<String> values) {
-        if (2
-                        * values.stream()
-                                .filter(value -> !removeSeparatedEnd(value).equals(value))
+    public static Optional<Kind> findKind(List<String> values) {
+        Set<ClockPair> pairs =
+                values.stream().flatMap(value -> findClockPair(value).stream()).collect(toSet());
+        Set<Integer> starts = pairs.stream().map(ClockPair::start).collect(toSet());
+        Set<Integer> ends = pairs.stream().map(ClockPair::end).collect(toSet());
+        boolean mayBeOffsets = pairs.stream().allMatch(ClockPair::mayEndWithOffset);
+        boolean areAdjacent = ends.size() >= 2
+                && 2 * Sets.intersection(starts, ends).size() >= ends.size()
+                && pairs.stream().map(ClockPair::getLength).distinct().count() == 1;
+        if (areAdjacent || (!mayBeOffsets && 2 * ends.size() > starts.size() && 2 * starts.size() > ends.size())) {
+            return Optional.of(Kind.CLOCK);
+        }
+        // Short ranges overlap in a file that changes its resolution.
+        boolean wouldOverlap = Math.min(starts.size(), ends.size())
+                        < pairs.stream()
+                                .map(pair -> List.of(pair.start, pair.end))
+                                .distinct()
                                 .count()
-                > values.size()) {
-            return true;
-        }
-        List<MatchResult> matches = values.stream()
-                .map(CLOCK_RANGE::matcher)
-                .filter(Matcher::matches)
-                .map(Matcher::toMatchResult)
-                .toList();
-        Set<String> starts =
-                matches.stream().map(match -> match.group("startClock")).collect(toSet());
-        Set<String> ends =
-                matches.stream().map(match -> match.group("endClock")).collect(toSet());
-        return ends.size() >= 2
-                && 2 * ends.size() > starts.size()
-                && 2 * Sets.intersection(starts, ends).size() >= ends.size();
+                && pairs.stream().anyMatch(pair -> pair.getLength() == 0 || pair.getLength() > MAX_SHORT_RANGE_MINUTES);
+        return pairs.stream().allMatch(ClockPair::isIso) || (mayBeOffsets && wouldOverlap)
+                ? Optional.of(findSeparatedKind(values))
+                : Optional.empty();
     }
 
-    /** Returns whether a column with only {@code text} may hold a range of up to an hour, or a time with an offset. */
-    public static boolean isAmbiguous(String text) {
-        Matcher matcher = CLOCK_RANGE.matcher(text);
-        if (!matcher.matches()
-                || text.contains("T")
-                || !text.endsWith(matcher.group("startClock") + "-" + matcher.group("endClock"))) {
-            return false;
-        }
-        int minutes = toMinutes(matcher.group("endClock")) - toMinutes(matcher.group("startClock"));
-        return minutes > 0 && minutes <= 60;
+    /** Returns the kind of a column in which the end of 01:00-02:00 is an offset. */
+    public static Kind findSeparatedKind(List<String> values) {
+        return values.stream().allMatch(value -> removeSeparatedEnd(value).equals(value)) ? Kind.NONE : Kind.SEPARATED;
     }
 
-    /** Returns the start of a range in a column for which {@link #areRanges} holds. */
-    public static String removeEnd(String text) {
-        String start = removeSeparatedEnd(text);
-        Matcher matcher = CLOCK_RANGE.matcher(text);
-        return start.equals(text) && matcher.matches() ? matcher.group("start") : start;
+    /** Returns whether {@code text} has the form of 01:00-02:00. */
+    public static boolean hasClockPair(String text) {
+        return findClockPair(text).isPresent();
     }
 
     /** Returns the start of {@code text} if it can only be a range, and otherwise {@code text}. */
@@ -84,6 +114,18 @@ public final class TimeRanges {
         // A zone after the end applies to both times, but PM in "11:00 - 12:00 PM" does not.
         String suffix = endClock.group("suffix");
         return suffix.matches("(?i)\\h*[ap]m\\b.*") ? text : start + suffix;
+    }
+
+    private static Optional<ClockPair> findClockPair(String text) {
+        Matcher matcher = CLOCK_RANGE.matcher(text);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(new ClockPair(
+                toMinutes(matcher.group("startClock")),
+                toMinutes(matcher.group("endClock")),
+                matcher.group("endSeconds") == null
+                        && (matcher.group("iso") != null || matcher.group("startSeconds") != null)));
     }
 
     private static int toMinutes(String clockTime) {

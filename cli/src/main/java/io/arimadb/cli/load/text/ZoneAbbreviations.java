@@ -1,6 +1,8 @@
 package io.arimadb.cli.load.text;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Maps;
 import io.arimadb.cli.client.InvalidInputException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ZoneAbbreviations {
     private static final Set<String> ZONE_IDS = ZoneId.getAvailableZoneIds();
+    private static final Map<String, String> ZONE_IDS_BY_LOWER_CASE = Maps.uniqueIndex(ZONE_IDS, Ascii::toLowerCase);
     private static final CharMatcher CAPITALS = CharMatcher.inRange('A', 'Z');
 
     private final @Nullable ZoneId timeZone;
@@ -27,6 +30,12 @@ public final class ZoneAbbreviations {
     /** The abbreviations of {@code timeZone} take precedence. */
     public ZoneAbbreviations(@Nullable ZoneId timeZone) {
         this.timeZone = timeZone;
+    }
+
+    /** Returns the zone with the ID {@code name}, in any case. */
+    public static Optional<ZoneId> findRegion(String name) {
+        return Optional.ofNullable(ZONE_IDS_BY_LOWER_CASE.get(Ascii.toLowerCase(name)))
+                .map(ZoneId::of);
     }
 
     /** Returns nothing if {@code name} is unknown, an offset, or the ID of a zone, as CET and UTC are. */
