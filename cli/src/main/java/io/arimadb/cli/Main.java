@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.cli.backup.BackupCommand;
 import io.arimadb.cli.backup.RestoreCommand;
+import io.arimadb.cli.client.UsageException;
 import io.arimadb.cli.cluster.ClusterCommand;
 import io.arimadb.cli.fit.DemoCommand;
 import io.arimadb.cli.fit.FitCommand;
@@ -55,7 +56,12 @@ public final class Main {
     public static void main(String[] arguments) {
         CommandLine commandLine = new CommandLine(new Main());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
-        System.exit(configureCommandLine(commandLine).execute(arguments));
+        int exitStatus = configureCommandLine(commandLine).execute(arguments);
+        if (exitStatus == 0 && System.out.checkError()) {
+            System.err.println("arimadb: the command took effect, but its standard output could not be written");
+            exitStatus = 1;
+        }
+        System.exit(exitStatus);
     }
 
     /** Returns the subcommand that the first argument names, or else all. Building all takes half a second. */
@@ -67,7 +73,7 @@ public final class Main {
         return named.isEmpty() ? SUBCOMMANDS : named;
     }
 
-    /** Wraps a picocli command so that an expected failure prints its message, without a stack trace, and returns 1. */
+    /** Wraps a picocli command so that an expected failure prints its message, without a stack trace, and returns 1, or 2 for incorrect usage. */
     public static CommandLine createCommandLine(Object command) {
         return configureCommandLine(new CommandLine(command));
     }
@@ -78,7 +84,7 @@ public final class Main {
                 .setOverwrittenOptionsAllowed(true)
                 .setExecutionExceptionHandler((exception, commandLine, _) -> {
                     commandLine.getErr().println("arimadb: " + describeFailure(exception));
-                    return 1;
+                    return exception instanceof UsageException ? 2 : 1;
                 });
     }
 

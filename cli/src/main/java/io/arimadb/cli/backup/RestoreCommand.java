@@ -39,6 +39,10 @@ public final class RestoreCommand implements Callable<Integer> {
                     client.executeQuery("SELECT usename FROM pg_user").getColumn("usename", String.class);
             try (InputStream input = BackupFile.openWithProgress("Restoring", file)) {
                 client.getCopyManager().copyIn("RESTORE FROM STDIN", input);
+            } catch (SQLException e) {
+                throw Client.describeOutcome(
+                        e,
+                        "the backup was restored. It is restored completely or not at all, so look for its tables in arimadb_tables");
             }
             System.out.println("Restored " + backup.describeContent() + ".");
             backup.getUserNames().stream()

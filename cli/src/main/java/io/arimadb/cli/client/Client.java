@@ -3,6 +3,8 @@ package io.arimadb.cli.client;
 import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
 import static io.arimadb.sql.token.SqlQuoting.quoteString;
 
+import com.google.common.base.Strings;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -20,6 +22,8 @@ import org.postgresql.copy.CopyManager;
 
 /** A command's SQL connection. */
 public record Client(Connection connection) implements AutoCloseable {
+    private static final String SCHEMA_PREFIX = "public.";
+
     /** Returns the number of rows that the statement changed. */
     public long executeUpdate(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
@@ -43,6 +47,25 @@ public record Client(Connection connection) implements AutoCloseable {
                 .getColumn("chunk_rows", Number.class)
                 .getFirst()
                 .intValue();
+    }
+
+    /** Removes the schema from public.NAME, unless a table has that whole name. */
+    public String resolveTableName(String name) throws SQLException {
+        return name.startsWith(SCHEMA_PREFIX) && findSchema(name).isEmpty()
+                ? name.substring(SCHEMA_PREFIX.length())
+                : name;
+    }
+
+    /** Returns {@code failure} of a committing statement, or if it may have committed, one that says: it is unknown whether {@code outcome}. */
+    public static SQLException describeOutcome(SQLException failure, String outcome) {
+        String state = Strings.nullToEmpty(failure.getSQLState());
+        boolean isUnknown = state.isEmpty()
+                || state.startsWith("08")
+                || state.equals(ErrorCode.OUTCOME_UNKNOWN.getSqlState())
+                || state.equals(ErrorCode.ADMIN_SHUTDOWN.getSqlState());
+        return isUnknown
+                ? new SQLException(failure.getMessage() + "\nIt is unknown whether " + outcome + ".", state, failure)
+                : failure;
     }
 
     public TableSchema getSchema(String table) throws SQLException {

@@ -2,16 +2,27 @@ package io.arimadb.cli.client;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Strings;
+import io.arimadb.rpc.NodeAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster. The defaults are libpq's environment variables. */
 public final class ConnectionOptions {
+    /** A transaction survives a shorter pause of its coordinator. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(60);
+
     private static final Map<String, String> PROPERTIES_BY_VARIABLE = Map.of(
             "PGPASSWORD",
             "password",
@@ -46,31 +57,79 @@ public final class ConnectionOptions {
     String user;
 
     public Endpoint getEndpoint() {
-        // The driver reads PGPASSFILE and ~/.pgpass itself.
-        Map<String, String> properties = new HashMap<>(Map.of("user", user));
-        PROPERTIES_BY_VARIABLE.forEach((variable, property) ->
-                Optional.ofNullable(System.getenv(variable)).ifPresent(value -> properties.put(property, value)));
-        String addresses = IntStream.range(0, hosts.size())
-                .mapToObj(index -> Addresses.parseAddress(
-                                hosts.get(index), ports.get(Math.min(index, ports.size() - 1)))
-                        .toString())
-                .collect(joining(","));
-        return new Endpoint(addresses, properties);
+        return new Endpoint(getAddresses().stream().map(NodeAddress::toString).collect(joining(",")), getProperties());
     }
 
+    /** Tries one host at a time, since the driver applies its timeout and the password file to a whole list. */
     public Client connect() throws SQLException {
-        Endpoint endpoint = getEndpoint();
-        try {
-            Client client = new Client(endpoint.connect());
-            // The driver would use this machine's zone, and results must not depend on that.
-            client.executeUpdate("SET TimeZone = 'UTC'");
-            return client;
-        } catch (SQLException e) {
-            String hint = String.valueOf(e.getMessage()).contains("password")
-                    ? "\nSet PGPASSWORD or PGPASSFILE; a local cluster writes the file pgpass in its --data-dir."
-                    : "";
-            throw new SQLException(
-                    "cannot connect to %s as %s: %s%s".formatted(endpoint.addresses(), user, e.getMessage(), hint), e);
+        List<String> failures = new ArrayList<>();
+        for (NodeAddress address : getAddresses()) {
+            try {
+                Client client = new Client(openConnection(address));
+                ServerMonitor.startMonitor(client.connection(), address, SILENCE_TIMEOUT);
+                // The driver would use this machine's zone, and results must not depend on that.
+                client.executeUpdate("SET TimeZone = 'UTC'");
+                return client;
+            } catch (SQLException e) {
+                failures.add("cannot connect to %s as %s: %s".formatted(address, user, e.getMessage()));
+            }
         }
+        if (failures.stream().anyMatch(failure -> failure.contains("password"))) {
+            failures.add("Set PGPASSWORD or PGPASSFILE; a local cluster writes the file pgpass in its --data-dir.");
+        }
+        throw new SQLException(String.join("\n", failures));
+    }
+
+    /** In the modes allow and prefer, libpq continues without TLS if the server offers none or cannot be verified. */
+    private Connection openConnection(NodeAddress address) throws SQLException {
+        Map<String, String> properties = getProperties();
+        if (Set.of("allow", "prefer").contains(properties.getOrDefault("sslmode", "prefer")) && hasRootCertificate()) {
+            try {
+                properties.put("sslmode", "verify-ca");
+                return new Endpoint(address.toString(), properties).connect();
+            } catch (SQLException e) {
+                properties.put("sslmode", "disable");
+                try {
+                    return new Endpoint(address.toString(), properties).connect();
+                } catch (SQLException plaintextFailure) {
+                    throw new SQLException(
+                            "with TLS: %s; without TLS: %s".formatted(e.getMessage(), plaintextFailure.getMessage()),
+                            e);
+                }
+            }
+        }
+        return new Endpoint(address.toString(), properties).connect();
+    }
+
+    private List<NodeAddress> getAddresses() {
+        return IntStream.range(0, hosts.size())
+                .mapToObj(index ->
+                        Addresses.parseAddress(hosts.get(index), ports.get(Math.min(index, ports.size() - 1))))
+                .toList();
+    }
+
+    /** The driver reads PGPASSFILE and ~/.pgpass itself. */
+    private Map<String, String> getProperties() {
+        Map<String, String> properties = new HashMap<>(Map.of("user", user));
+        PROPERTIES_BY_VARIABLE.forEach(
+                (variable, property) -> findVariable(variable).ifPresent(value -> properties.put(property, value)));
+        // connectTimeout covers only the TCP handshake, which a paused process completes.
+        properties.put(
+                "loginTimeout", properties.getOrDefault("connectTimeout", Long.toString(SILENCE_TIMEOUT.toSeconds())));
+        if (hasRootCertificate()) {
+            properties.replace("sslmode", "require", "verify-ca");
+        }
+        return properties;
+    }
+
+    /** With one, libpq verifies the server's certificate in every mode that uses TLS. */
+    private static boolean hasRootCertificate() {
+        return Files.exists(findVariable("PGSSLROOTCERT")
+                .map(Path::of)
+                .orElse(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt")));
+    }
+
+    private static Optional<String> findVariable(String name) {
+        return Optional.ofNullable(Strings.emptyToNull(System.getenv(name)));
     }
 }

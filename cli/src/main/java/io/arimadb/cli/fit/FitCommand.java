@@ -35,6 +35,7 @@ public final class FitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, IOException {
         try (Client client = connectionOptions.connect()) {
+            search.table = client.resolveTableName(search.table);
             TableSchema schema = client.getSchema(search.table);
             ResultTable fits = sequential
                     ? SequentialSearch.run(

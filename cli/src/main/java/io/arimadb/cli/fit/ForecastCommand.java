@@ -9,6 +9,7 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.cli.client.UsageException;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,9 +98,7 @@ public final class ForecastCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
-        if (plotFile != null && !Ascii.toLowerCase(plotFile.toString()).endsWith(".png")) {
-            throw new InvalidInputException("--plot writes PNG, so %s must end with .png", plotFile);
-        }
+        UsageException.checkOptions(this::validateOptions);
         try (Client client = connectionOptions.connect()) {
             Map<String, @Nullable Object> fit = findFit(client);
             System.err.printf(
@@ -127,6 +126,15 @@ public final class ForecastCommand implements Callable<Integer> {
         return 0;
     }
 
+    private void validateOptions() {
+        if (plotFile != null && !Ascii.toLowerCase(plotFile.toString()).endsWith(".png")) {
+            throw new InvalidInputException("--plot writes PNG, so %s must end with .png", plotFile);
+        }
+        if (selection.table == null && valueColumn != null) {
+            throw new InvalidInputException("--value-column goes with --table, not with --fit-id");
+        }
+    }
+
     private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
         try (Statement statement = client.connection().createStatement()) {
             ResultTable forecast = ResultTable.read(statement.executeQuery(
@@ -145,15 +153,12 @@ public final class ForecastCommand implements Callable<Integer> {
     }
 
     private Map<String, @Nullable Object> findFit(Client client) throws SQLException {
-        String table = selection.table;
-        if (table == null) {
-            if (valueColumn != null) {
-                throw new InvalidInputException("--value-column goes with --table, not with --fit-id");
-            }
+        if (selection.table == null) {
             return findLatestFit(client, "fit_id = " + selection.fitId)
                     .orElseThrow(() -> new InvalidInputException("fit %d does not exist", selection.fitId));
         }
-        String condition = "rank = 1 AND source_table = " + quoteString(table);
+        String table = client.resolveTableName(selection.table);
+        String condition = "source_table = " + quoteString(table);
         if (client.findSchema(table).isPresent()) {
             condition += " AND NOT source_table_dropped";
         }
@@ -167,9 +172,9 @@ public final class ForecastCommand implements Callable<Integer> {
         Optional<Map<String, @Nullable Object>> ownFit =
                 findLatestFit(client, condition + " AND owner = " + quoteString(user));
         if (ownFit.isPresent()) {
-            return ownFit.get();
+            return getBestFit(client, ownFit.get());
         }
-        String alternative = findLatestFit(client, condition)
+        String alternative = findLatestFit(client, condition + " AND rank = 1")
                 .map(fit -> ", or use the model of column \"%s\" by user \"%s\" with --fit-id %s"
                         .formatted(
                                 fit.get("value_column"),
@@ -178,6 +183,22 @@ public final class ForecastCommand implements Callable<Integer> {
                 .orElse("");
         throw new InvalidInputException(
                 "%s has no complete fit by user \"%s\"; run 'arimadb fit' first%s", series, user, alternative);
+    }
+
+    /** Returns the best fit of the search that has {@code anyFit}, which must be finished. */
+    private static Map<String, @Nullable Object> getBestFit(Client client, Map<String, @Nullable Object> anyFit)
+            throws SQLException {
+        Object searchId = anyFit.get("search_id");
+        ResultTable fits = client.executeQuery("SELECT * FROM arima_fits WHERE search_id = " + searchId);
+        String search = "your latest search, %s on column \"%s\",".formatted(searchId, anyFit.get("value_column"));
+        if (fits.getColumn("status", String.class).contains("running")) {
+            throw new InvalidInputException(
+                    "%s is still running; wait for it, or choose a model with --fit-id", search);
+        }
+        return Searches.getRanking(fits).rows().stream()
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "%s has no complete fit; choose an earlier model with --value-column or --fit-id", search));
     }
 
     private static Optional<Map<String, @Nullable Object>> findLatestFit(Client client, String condition)

@@ -2,20 +2,24 @@ package io.arimadb.cli.fit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ProgressBars;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import me.tongfei.progressbar.ProgressBar;
 
 /** Runs order searches on the cluster and formats their results. */
 final class Searches {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
     private static final List<String> RANKING_COLUMNS = List.of(
             "rank",
             "fit_id",
@@ -32,9 +36,14 @@ final class Searches {
 
     /** Submits a search, shows its progress and returns its rows of {@code arima_fits}. Ctrl-C cancels it. */
     static ResultTable runSearch(Client client, String sqlArguments) throws SQLException {
-        ResultTable fits = client.executeQuery("SELECT * FROM arima_submit(" + sqlArguments + ")");
+        ResultTable fits;
+        try {
+            fits = client.executeQuery("SELECT * FROM arima_submit(" + sqlArguments + ")");
+        } catch (SQLException e) {
+            throw Client.describeOutcome(e, "the search was submitted; see arima_fits");
+        }
         Number searchId = fits.getColumn("search_id", Number.class).getFirst();
-        Thread cancellation = new Thread(() -> cancelSearch(client, searchId));
+        Thread cancellation = new Thread(() -> cancelSearch(client, searchId, CANCEL_TIMEOUT));
         Runtime.getRuntime().addShutdownHook(cancellation);
         try (ProgressBar progress =
                 ProgressBars.createBuilder("Fitting", fits.rows().size()).build()) {
@@ -74,12 +83,22 @@ final class Searches {
                 .toList());
     }
 
-    private static void cancelSearch(Client client, Number searchId) {
+    /** The process cannot exit before this returns, and the connection may be blocked by a paused coordinator. */
+    static void cancelSearch(Client client, Number searchId, Duration timeout) {
+        FutureTask<ResultTable> cancellation =
+                new FutureTask<>(() -> client.executeQuery("SELECT * FROM arima_cancel(" + searchId + ")"));
+        Thread.ofPlatform().daemon().start(cancellation);
+        String problem = "the coordinator has not answered for " + timeout.toSeconds() + " s";
         try {
-            client.executeQuery("SELECT * FROM arima_cancel(" + searchId + ")");
-            System.err.println("\nCanceled search " + searchId + ".");
-        } catch (SQLException e) {
-            System.err.println("\narimadb: cannot cancel search " + searchId + ": " + e.getMessage());
+            if (Blocking.waitUntilDone(cancellation, timeout)) {
+                System.err.println("\nCanceled search " + searchId + ".");
+                return;
+            }
+        } catch (ArimadbException e) {
+            problem = String.valueOf(Throwables.getRootCause(e).getMessage());
         }
+        System.err.printf(
+                "%narimadb: search %s may still be running: %s. To cancel it: SELECT * FROM arima_cancel(%1$s)%n",
+                searchId, problem);
     }
 }

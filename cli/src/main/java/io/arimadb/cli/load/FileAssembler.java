@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.sql.type.DateTimes;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the encoded parts of one file in order, and at its end decides what depends on all of them. */
@@ -19,6 +21,7 @@ final class FileAssembler {
     private final Footer footer = new Footer();
     private final KeyOrder keyOrder = new KeyOrder();
     private final ColumnTotals totals;
+    private final CRC32C checksum = new CRC32C();
     /** The latest part with rows. It is held back, since its last row may be a total. */
     private @Nullable CopyBuffer heldRows;
 
@@ -37,6 +40,7 @@ final class FileAssembler {
 
     /** Returns the rows that are now final. */
     Optional<CopyBuffer> addPart(EncodedPart part) {
+        checksum.update(part.rows.getBytes());
         footer.append(part.footer);
         keySample.addAll(part.keySample);
         deferredRows.addAll(part.deferredRows);
@@ -51,7 +55,7 @@ final class FileAssembler {
     }
 
     /** Returns the remaining rows: those held back, and those at clock changes. */
-    List<CopyBuffer> finishFile() {
+    List<CopyBuffer> finishFile() throws IOException {
         SourceFile file = encoder.getFile();
         footer.reportNotes(file);
         KeyParser parser = encoder.getKeyParser();
@@ -64,6 +68,8 @@ final class FileAssembler {
             }
         }
         EncodedPart deferredPart = encodeDeferredRows();
+        checksum.update(deferredPart.rows.getBytes());
+        file.version().finishPass(checksum.getValue());
         CopyBuffer lastRows = heldRows;
         heldRows = null;
         if (lastRows == null) {

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.client.UsageException;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,12 +52,13 @@ public final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        options.validate();
-        replaceOptions.validate();
+        UsageException.checkOptions(options::validate);
+        UsageException.checkOptions(replaceOptions::validate);
         checkPathsAreDistinct();
         Stopwatch stopwatch = Stopwatch.createStarted();
         // After a failure, closing the connection aborts the transaction.
         try (Client client = connectionOptions.connect()) {
+            table = client.resolveTableName(table);
             Optional<TableSchema> existingSchema = client.findSchema(table);
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst()));
@@ -77,7 +79,18 @@ public final class LoadCommand implements Callable<Integer> {
                 report.add("Deleted " + loader.deleteReplacedRows(replaceOptions, encoders) + " rows.");
             }
             TableLoader.Totals totals = loader.copyRows(encoders);
-            client.connection().commit();
+            // From the COPY on, the commit fails if the table is dropped.
+            if (existingSchema.isPresent() && !client.findSchema(table).equals(existingSchema)) {
+                throw new InvalidInputException(
+                        "table \"%s\" was replaced during the load, so nothing was loaded; run the command again",
+                        table);
+            }
+            try {
+                client.connection().commit();
+            } catch (SQLException e) {
+                throw Client.describeOutcome(
+                        e, "the rows were stored; to repeat the load without storing them twice, pass --replace");
+            }
             report.forEach(System.out::println);
             System.out.printf(
                     "Loaded %s rows%s into %s in %s.%n",

@@ -36,11 +36,6 @@ final class ReplaceOptions {
         return isEnabled() && (!replacesRange || !seriesColumns.isEmpty());
     }
 
-    /** Returns whether stored rows are matched without knowing which columns identify a series. */
-    boolean infersLabelColumns() {
-        return !replacesTimes && !replacesRange && seriesColumns.isEmpty();
-    }
-
     void validate() {
         if (!isEnabled() && !seriesColumns.isEmpty()) {
             throw new InvalidInputException("--series-columns requires --replace, --replace-times or --replace-range");

@@ -74,13 +74,8 @@ final class Replacement {
     private final long maxStep;
     private long rowCount;
 
-    /** Reads all files once. {@code inferredLabelColumns} apply without --series-columns. */
-    Replacement(
-            String table,
-            TableSchema schema,
-            ReplaceOptions options,
-            List<Integer> inferredLabelColumns,
-            List<RowEncoder> encoders)
+    /** Reads all files once. */
+    Replacement(String table, TableSchema schema, ReplaceOptions options, List<RowEncoder> encoders)
             throws IOException, SQLException, InterruptedException {
         this.table = table;
         this.schema = schema;
@@ -89,7 +84,7 @@ final class Replacement {
         seriesColumns = options.seriesColumns.stream()
                 .map(name -> ColumnNames.getIndex(names, name, table))
                 .toList();
-        labelColumns = seriesColumns.isEmpty() ? inferredLabelColumns : seriesColumns;
+        labelColumns = seriesColumns.isEmpty() ? listPossibleLabels(schema) : seriesColumns;
         absentColumns = IntStream.range(0, names.size())
                 .filter(column ->
                         encoders.stream().anyMatch(encoder -> encoder.getSourceColumn(column) == ColumnMapping.ABSENT))
@@ -144,6 +139,16 @@ final class Replacement {
         return isAtFileTime;
     }
 
+    /** Any column may identify a series, except a number that is the only column beside the time. */
+    private static List<Integer> listPossibleLabels(TableSchema schema) {
+        return IntStream.range(0, schema.columns().size())
+                .filter(column -> column != schema.timeColumnIndex()
+                        && (schema.columns().size() > 2
+                                || !schema.columns().get(column).type().isNumeric()))
+                .boxed()
+                .toList();
+    }
+
     private void checkHasReplacement(CopyRow row) {
         for (int column : absentColumns) {
             if (row.fields().get(column) != null) {
@@ -159,7 +164,7 @@ final class Replacement {
                     .map(this::getColumnName)
                     .collect(joining(","));
             throw new InvalidInputException(
-                    "--replace would also delete %s, which no row of the files matches. If it belongs to another series, keep it by naming the columns that identify a series, such as %s; if the files correct it, pass --replace-times, which deletes all rows at the files' times",
+                    "--replace would also delete %s, which no row of the files matches. If it belongs to another series, keep it by naming the columns that identify a series: %s, without any column of readings; if the files correct it and no other series has rows at their times, pass --replace-times, which deletes all rows at those times",
                     describeRow(row), formatOption("--series-columns", names.isEmpty() ? "COLUMN,..." : names));
         }
     }

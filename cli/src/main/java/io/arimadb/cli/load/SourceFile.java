@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SourceFile(
         InputFile input,
+        FileVersion version,
         RowLayout layout,
         List<Row> sample,
         CellForms forms,
@@ -49,7 +50,9 @@ record SourceFile(
             @Nullable TableSchema existingSchema,
             Consumer<String> noticeConsumer) {
         InputFile input;
+        FileVersion version;
         try {
+            version = new FileVersion(path);
             input = InputFile.open(path, options.file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -72,6 +75,7 @@ record SourceFile(
                 path, names, !givenNames.isEmpty() || !input.getHeader().isEmpty(), dateColumns, options);
         SourceFile file = new SourceFile(
                 input,
+                version,
                 layout,
                 readSample(input, layout),
                 CellForms.scanFile(input, layout, options),

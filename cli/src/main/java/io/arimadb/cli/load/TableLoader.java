@@ -23,7 +23,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.postgresql.copy.CopyIn;
@@ -64,9 +63,7 @@ record TableLoader(Client client, String table, TableSchema schema) {
     /** Returns the number of rows deleted. The connection must be in REPEATABLE READ if {@code options} read stored rows. */
     long deleteReplacedRows(ReplaceOptions options, List<RowEncoder> encoders)
             throws IOException, SQLException, InterruptedException {
-        List<Integer> labelColumns =
-                options.infersLabelColumns() ? LabelColumns.findLabelColumns(schema, readNewestRows()) : List.of();
-        Replacement replacement = new Replacement(table, schema, options, labelColumns, encoders);
+        Replacement replacement = new Replacement(table, schema, options, encoders);
         KeyRangeSet ranges = replacement.findRanges();
         if (ranges.isEmpty()) {
             return 0;
@@ -118,18 +115,6 @@ record TableLoader(Client client, String table, TableSchema schema) {
                 .getColumn("row_count", Long.class)
                 .getFirst();
         return SortedKeys.joinClosestRanges(ranges.ranges(), 1 + rowCount / QUERY_COST_IN_ROWS);
-    }
-
-    private List<CopyRow> readNewestRows() throws IOException, SQLException {
-        List<CopyRow> rows = new ArrayList<>();
-        readRows(
-                "FROM %s ORDER BY %s DESC LIMIT %s"
-                        .formatted(
-                                quoteIdentifier(table),
-                                quoteIdentifier(schema.getTimeColumn().name()),
-                                LabelColumns.getSampleSize(schema)),
-                rows::add);
-        return rows;
     }
 
     private void readRows(String source, RowConsumer consumer) throws IOException, SQLException {

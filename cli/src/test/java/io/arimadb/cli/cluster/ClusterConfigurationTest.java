@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arimadb.common.TaskGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,19 @@ class ClusterConfigurationTest {
         assertThatThrownBy(() -> configureCluster("b", options.withChunkRows(500)))
                 .hasMessageContaining("fixed at 1048576");
         assertThatThrownBy(() -> options.withChunkRows(0)).hasMessageContainingAll("--chunk-rows", "2097152");
+    }
+
+    @Test
+    void lostConfigurationKeepsPasswordAndNodes() throws IOException {
+        configureCluster("a", 1, 4);
+        String password = Files.readString(directory.resolve("a/password"));
+        Files.createDirectory(directory.resolve("a/worker-3"));
+        Files.delete(directory.resolve("a/cluster.json"));
+
+        assertThatThrownBy(() -> configureCluster("a", 1, 3)).hasMessageContainingAll("worker-3", "--workers");
+        configureCluster("a", 1, 4);
+
+        assertThat(directory.resolve("a/password")).hasContent(password);
     }
 
     private ClusterSpec configureCluster(String name, Integer coordinatorCount, int workerCount) {

@@ -6,8 +6,13 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.gson.JsonObject;
 import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.cli.cluster.LocalNode;
+import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.testing.Programs;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -62,6 +67,39 @@ class ClusterCommandTest {
     }
 
     @Test
+    void clusterIsClosedToOtherAccountsAndStopsAfterRenaming() throws Exception {
+        Path cluster = directory.resolve("my cluster");
+        Path firstName = directory.resolve("first name");
+        Arimadb.runCommand(
+                        ENVIRONMENT, "cluster start --port 0 --workers 1 --segments-per-worker 1 --data-dir", firstName)
+                .checkSuccess();
+        List<LocalNode> nodes = LocalCluster.open(firstName).getNodes();
+        List<ProcessHandle> processes =
+                nodes.stream().map(node -> node.findProcess().orElseThrow()).toList();
+        try {
+            for (String name : List.of("coordinator-0/catalog", "worker-0/segment-0", "worker-0.log")) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(firstName.resolve(name))))
+                        .as(name)
+                        .endsWith("------");
+            }
+            NodeSpec coordinator = nodes.getFirst().getSpec();
+            for (int port : List.of(
+                    coordinator.rpcPort(),
+                    coordinator.raftPort(),
+                    nodes.getLast().getSpec().rpcPort())) {
+                assertThat(acceptsPlaintextHttp2(port)).as("port %s", port).isFalse();
+            }
+
+            Files.move(firstName, cluster);
+            runClusterCommand("stop").checkSuccess();
+
+            assertThat(processes).allMatch(process -> process.info().arguments().isEmpty());
+        } finally {
+            processes.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
     void startStopsDecommissionedWorkerUntilItsDirectoryIsEmpty() throws Exception {
         runClusterCommand("start --port 0 --workers 2 --segments-per-worker 1 --replication-factor 1")
                 .checkSuccess();
@@ -85,6 +123,17 @@ class ClusterCommandTest {
             runClusterCommand("start").checkSuccess();
             assertThat(getStatus().getLast().get("worker_id").getAsInt()).isEqualTo(3);
             assertThat(statement.executeQuery(query).next()).isTrue();
+        }
+    }
+
+    /** An HTTP/2 server starts with a SETTINGS frame, whose type is its fourth byte. */
+    private static boolean acceptsPlaintextHttp2(int port) throws IOException {
+        try (Socket socket = new Socket(LocalCluster.HOST, port)) {
+            socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+            byte[] reply = socket.getInputStream().readNBytes(4);
+            return reply.length == 4 && reply[0] == 0 && reply[3] == 4;
+        } catch (SocketException _) {
+            return false;
         }
     }
 

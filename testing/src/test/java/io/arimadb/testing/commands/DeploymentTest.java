@@ -24,6 +24,7 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,15 @@ class DeploymentTest {
         assertThat(Arimadb.runCommand(Map.of("PGPASSWORD", "pass word", "PGSSLMODE", "disable"), load, file)
                         .stderr())
                 .contains("TLS");
+        Path otherAuthority = directory.resolve("other");
+        Arimadb.runCommand(Map.of(), create, otherAuthority).checkSuccess();
+        for (String mode : List.of("require", "prefer")) {
+            Map<String, String> environment = new HashMap<>(verified);
+            environment.put("PGSSLMODE", mode);
+            Arimadb.runCommand(environment, load, file).checkSuccess();
+            environment.put("PGSSLROOTCERT", otherAuthority.resolve("ca.crt").toString());
+            assertThat(Arimadb.runCommand(environment, load, file).stderr()).contains("cannot connect");
+        }
     }
 
     /** The first sort may find no bulk connection, and then opens it. */

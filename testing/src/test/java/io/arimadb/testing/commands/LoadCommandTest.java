@@ -102,8 +102,9 @@ class LoadCommandTest {
                         .checkSuccess())
                 .contains("Deleted 2 rows", "Loaded 2 rows");
         assertThat(readValues(table)).containsExactly(3.0, 5.0, 4.0, 6.0);
-        loadFiles(options, template.formatted(first, 1, 2), template.formatted(second, 7, 8))
-                .checkSuccess();
+        String[] bothSeries = {template.formatted(first, 1, 2), template.formatted(second, 7, 8)};
+        assertRefusal(loadFiles(options, bothSeries), "--series-columns feeder");
+        loadFiles(options + " --series-columns feeder", bothSeries).checkSuccess();
         assertThat(readValues(table)).containsExactly(1.0, 7.0, 2.0, 8.0);
         loadFiles(options + "-range --series-columns feeder", "ts,feeder,mw\n0,%1$s,0\n3,%1$s,9\n".formatted(first))
                 .checkSuccess();
@@ -116,6 +117,7 @@ class LoadCommandTest {
             consecutive  | 1,1.5,1;2,1.5,2;3,2.5,3;4,2.5,4 | 1,2.5,5;2,2.5,6
             alternating  | 1,1.5,1;2,2.5,2;3,1.5,3;4,2.5,4 | 2,1.5,5
             integers     | 1,7,1;2,7,2;3,8,3;4,8,4         | 2,8,5;3,7,6
+            single       | 1,11,1;2,12,2;3,13,3;4,14,4     | 1,21,5;2,22,6
             equal        | 1,1.5,0;2,1.5,0;3,1.5,0;4,1.5,0 | 1,2.5,0
             missing      | 1,1.5,1;2,1.5,2;3,1.5,3;4,1.5,4 | 1,,5
             booleans     | 1,true,1;2,true,2;3,true,3;4,true,4 | 1,false,5
@@ -134,13 +136,15 @@ class LoadCommandTest {
     }
 
     @Test
-    void replaceCorrectsColumnsThatHoldReadings() throws Exception {
+    void replaceNeverGuessesWhichColumnsHoldReadings() throws Exception {
         String options = "--table load_readings --replace";
         String header = "ts,mw,temperature,limit\n";
         String content = header + "1,1,20.5,9.5\n2,2,,9.5\n3,3,21.5,9.5\n";
         loadFiles(options, content).checkSuccess();
         assertThat(loadFiles(options, content).checkSuccess()).contains("Deleted 3 rows");
-        loadFiles(options, header + "2,20,22.5,9.5\n").checkSuccess();
+        String correction = header + "2,20,22.5,9.5\n";
+        assertRefusal(loadFiles(options, correction), "--replace-times");
+        loadFiles(options + " --series-columns limit", correction).checkSuccess();
         assertThat(readValues("load_readings")).containsExactly(1.0, 20.0, 3.0);
 
         String otherLimit = header + "3,30,21.5,8.5\n";
@@ -166,9 +170,9 @@ class LoadCommandTest {
     void replaceRefusesToDeleteValuesOfAbsentColumn() throws Exception {
         String options = "--table load_absent --replace";
         loadFiles(options, "ts,mw,temperature\n1,1,\n2,2,20.5\n").checkSuccess();
-        loadFiles(options, "ts,mw\n1,3\n").checkSuccess();
-        assertRefusal(loadFiles(options, "ts,mw\n2,4\n"), "\"20.5\" in column \"temperature\"");
-        assertThat(readValues("load_absent")).containsExactly(3.0, 2.0);
+        assertThat(loadFiles(options, "ts,mw\n1,1\n").checkSuccess()).contains("Deleted 1 rows");
+        assertRefusal(loadFiles(options, "ts,mw\n2,2\n"), "\"20.5\" in column \"temperature\"");
+        assertThat(readValues("load_absent")).containsExactly(1.0, 2.0);
     }
 
     /** The second case has more runs than a DELETE takes ranges. */

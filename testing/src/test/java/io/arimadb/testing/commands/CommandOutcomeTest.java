@@ -1,0 +1,94 @@
+package io.arimadb.testing.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.Programs;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command ends, and its exit status and message are true. */
+class CommandOutcomeTest {
+    private final ProcessCluster cluster = ProcessCluster.getShared();
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "load a.csv --table t --series-columns mw",
+                "load a.csv --table t --first-period 3",
+                "forecast --fit-id 1 --value-column v",
+                "forecast --fit-id 1 --plot a.jpg"
+            })
+    void incorrectUsageHasStatusTwo(String command) throws IOException {
+        assertThat(runCommand(command).exitCode()).isEqualTo(2);
+    }
+
+    @Test
+    void unwritableOutputIsFailure() throws IOException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" >&-", "sh"));
+        command.addAll(Arimadb.buildCommand("--help"));
+
+        Programs.Result result = Programs.run(Map.of(), command);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("standard output");
+    }
+
+    @Test
+    void forecastNeverFallsBackToEarlierSearch() throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate(
+                    "CREATE TABLE outcome_sites AS SELECT g AS ts, sin(g * g) AS mw, NULL::float8 AS gas FROM generate_series(1, 200) g");
+            client.executeQuery("SELECT * FROM arima_fit('outcome_sites', 'mw', '(1,0,0)')");
+        }
+        assertThat(runCommand("fit --table outcome_sites --value-column gas --orders (1,0,0)")
+                        .exitCode())
+                .isEqualTo(1);
+
+        Programs.Result result = runCommand("forecast --table outcome_sites");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.stderr()).contains("latest search", "\"gas\"");
+        runCommand("forecast --table public.outcome_sites --value-column mw").checkSuccess();
+    }
+
+    /** The first host accepts connections and never answers, as a paused process does. */
+    @Test
+    void triesEachHostWithItsOwnTimeoutAndPassword() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Map<String, String> environment = new HashMap<>(cluster.getClientEnvironment());
+            environment.putAll(Map.of(
+                    "PGHOST", "127.0.0.1,127.0.0.1",
+                    "PGPORT", silent.getLocalPort() + "," + cluster.getSqlPort(0),
+                    "PGCONNECT_TIMEOUT", "20"));
+
+            Arimadb.runCommand(
+                            environment,
+                            "load --table public.outcome_hosts",
+                            Files.writeString(directory.resolve("a.csv"), "ts,v\n1,2\n"))
+                    .checkSuccess();
+        }
+        try (Client client = new Client(cluster.connect())) {
+            assertThat(client.findSchema("outcome_hosts")).isPresent();
+        }
+    }
+
+    private Programs.Result runCommand(String command) throws IOException {
+        return Arimadb.runCommand(cluster.getClientEnvironment(), command);
+    }
+}
