@@ -11,7 +11,15 @@ import java.util.List;
 final class Footer {
     static final int MAX_ROW_COUNT = 20;
 
-    private record Note(Row row, InvalidInputException error) {}
+    /** What an invalid row is, if no data row follows. */
+    enum Kind {
+        DATA,
+        NOTE,
+        /** A reading without a time, which may be a total without a label. */
+        UNTIMED
+    }
+
+    private record Note(Row row, InvalidInputException error, Kind kind) {}
 
     private final List<Note> notes = new ArrayList<>();
     private boolean hasDataRow;
@@ -21,10 +29,10 @@ final class Footer {
         hasDataRow = true;
     }
 
-    /** Records a row that failed with {@code error}, or throws the first error unless {@code isNote}. */
-    void recordInvalidRow(Row row, InvalidInputException error, boolean isNote) {
-        notes.add(new Note(row, error));
-        if (!isNote || notes.size() > MAX_ROW_COUNT) {
+    /** Records a row that failed with {@code error}, or throws the first error if it is {@link Kind#DATA}. */
+    void recordInvalidRow(Row row, InvalidInputException error, Kind kind) {
+        notes.add(new Note(row, error, kind));
+        if (kind == Kind.DATA || notes.size() > MAX_ROW_COUNT) {
             throwFirstError();
         }
     }
@@ -34,13 +42,23 @@ final class Footer {
         if (next.hasDataRow) {
             recordDataRow();
         }
-        next.notes.forEach(note -> recordInvalidRow(note.row, note.error, true));
+        next.notes.forEach(note -> recordInvalidRow(note.row, note.error, note.kind));
     }
 
     /** Reports the skipped rows at the end of {@code file}. */
     void reportNotes(SourceFile file) {
         if (!hasDataRow) {
             throwFirstError();
+        }
+        List<Note> untimedRows =
+                notes.stream().filter(note -> note.kind == Kind.UNTIMED).toList();
+        if (untimedRows.size() > 1) {
+            throw untimedRows.getFirst().error;
+        }
+        if (untimedRows.size() == 1 && file.options().lastRow != LoadOptions.LastRow.TOTAL) {
+            throw new InvalidInputException(
+                    "%s; if the row is a total, pass --last-row total",
+                    untimedRows.getFirst().error.getMessage());
         }
         notes.forEach(note -> reportSkippedRow(file, note.row, "the footer"));
     }

@@ -112,7 +112,7 @@ final class LoadOptions {
     @Option(
             names = "--last-row",
             paramLabel = "total|reading",
-            description = "What a last row is that repeats a time and holds a column's sum (default: refused).")
+            description = "What a last row is that has no time, or repeats one and holds a sum (default: refused).")
     @Nullable
     LastRow lastRow;
 

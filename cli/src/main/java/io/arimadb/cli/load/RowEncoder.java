@@ -153,7 +153,9 @@ final class RowEncoder {
             } catch (InvalidInputException e) {
                 // A row with a valid time is data, whatever its label.
                 part.footer.recordInvalidRow(
-                        row, e, rowCount == part.rows.getKeys().getCount() && row.isNote() && !hasTimeAndReading(row));
+                        row,
+                        e,
+                        rowCount == part.rows.getKeys().getCount() ? classifyInvalidRow(row) : Footer.Kind.DATA);
                 return;
             }
             part.footer.recordDataRow();
@@ -212,22 +214,29 @@ final class RowEncoder {
         }
     }
 
-    /** Returns whether the time column of an invalid row has the form of a time, and another column a number. */
-    private boolean hasTimeAndReading(Row fileRow) {
+    private Footer.Kind classifyInvalidRow(Row fileRow) {
         List<Row> rows = new ArrayList<>();
         file.layout().convertRow(fileRow, rows::add);
-        return rows.stream().anyMatch(row -> {
-            String time = row.getCell(keyField.source);
-            boolean isTime = keyParser == null || file.options().serialDates
-                    ? DecimalSeparator.isNumber(time)
-                    : DateFormats.findType(TimeRanges.removeSeparatedEnd(time))
-                            .or(() -> DateFormats.findCompactType(time))
-                            .isPresent();
-            return isTime
-                    && IntStream.range(0, row.cells().size())
-                            .anyMatch(column ->
-                                    column != keyField.source && DecimalSeparator.isNumber(file.getValue(row, column)));
-        });
+        if (fileRow.isNote() && rows.stream().noneMatch(this::hasTimeAndReading)) {
+            return Footer.Kind.NOTE;
+        }
+        return !rows.isEmpty() && rows.getFirst().getCell(keyField.source).isEmpty()
+                ? Footer.Kind.UNTIMED
+                : Footer.Kind.DATA;
+    }
+
+    /** Returns whether the time column of an invalid row has the form of a time, and another column a number. */
+    private boolean hasTimeAndReading(Row row) {
+        String time = row.getCell(keyField.source);
+        boolean isTime = keyParser == null || file.options().serialDates
+                ? DecimalSeparator.isNumber(time)
+                : DateFormats.findType(TimeRanges.removeSeparatedEnd(time))
+                        .or(() -> DateFormats.findCompactType(time))
+                        .isPresent();
+        return isTime
+                && IntStream.range(0, row.cells().size())
+                        .anyMatch(column ->
+                                column != keyField.source && DecimalSeparator.isNumber(file.getValue(row, column)));
     }
 
     private DecimalSeparator getSeparator(Row row, Field field) {

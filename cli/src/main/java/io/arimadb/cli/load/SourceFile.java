@@ -154,9 +154,12 @@ record SourceFile(
 
     InvalidInputException createCellError(Row row, String columnName, String value, String problem) {
         Row firstRow = input.getSample().getFirst();
-        String hint = row.number() == firstRow.number() && !firstRow.hasValues()
-                ? ". If this line holds units, skip it with --data-line " + (row.number() + 1)
-                : "";
+        String hint = "";
+        if (row.number() == firstRow.number() && !firstRow.hasValues()) {
+            hint = ". If this line holds units, skip it with --data-line " + (row.number() + 1);
+        } else if (row.number() == firstRow.number() && input.getHeader().isEmpty() && ColumnNames.isTimeName(value)) {
+            hint = ". If this line holds the column names, pass --header-line " + row.number();
+        }
         return createError(input.describeLocation(row), columnName, value, problem + hint);
     }
 

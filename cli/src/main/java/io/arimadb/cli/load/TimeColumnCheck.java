@@ -156,7 +156,7 @@ final class TimeColumnCheck {
         if (numbers.getCount() < values.size() || numbers.getMin() < 0 || numbers.getMax() > MAX_PERIOD_NUMBER) {
             return Optional.empty();
         }
-        OptionalInt minutes = numbers.getMin() <= 1
+        OptionalInt minutes = numbers.getMin() <= 1 && 2 * values.size() > numbers.getMax()
                 ? PeriodColumns.findPeriodMinutes(numbers.getMax() - numbers.getMin() + 1)
                 : OptionalInt.empty();
         if (minutes.isEmpty() && !hasPeriodName(column)) {

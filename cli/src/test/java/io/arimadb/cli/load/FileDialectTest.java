@@ -55,6 +55,7 @@ class FileDialectTest {
                 CLEAN.replace(',', ';'),
                 CLEAN.replaceAll("[^,\n]+", "\"$0\""),
                 CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(",", ", "),
+                CLEAN.replaceAll("[^,\n]+", "\"$0\"").replaceAll("(?m)^", " "),
                 CLEAN.replace("1234.5", "\"1,234.5\""),
                 CLEAN.replace("1234.5", "1.2345E+03"),
                 CLEAN.replace("1234.5\n", "1234.5\n" + HEADER),
@@ -129,6 +130,8 @@ class FileDialectTest {
                 Files.write(directory.resolve("a.xls"), HexFormat.of().parseHex("d0cf11e0a1b11ae10000"));
         assertThatThrownBy(() -> loadIntoNewTable(legacyWorkbook)).hasMessageContaining("Excel 97");
         Path meterData = writeFile("100,NEM12,202401310000,A,B\n200,N1,E1,E1,E1,,M1,kWh,30,\n900\n");
+        assertThatThrownBy(() -> loadIntoNewTable(meterData)).hasMessageContaining("NEM12 meter data");
+        writeFile("200,N1,E1,E1,E1,,M1,kWh,30,\n300,20240131,0.3,0.4\n");
         assertThatThrownBy(() -> loadIntoNewTable(meterData)).hasMessageContaining("NEM12 meter data");
     }
 
@@ -234,6 +237,37 @@ class FileDialectTest {
         assertThat(loadIntoNewTable(file, "--decimal-separator=comma", "--null=-999")
                         .rows())
                 .containsExactly("1|1.125|NULL", "2|872|1.024");
+    }
+
+    @Test
+    void dropsSpacesAroundQuotesAnywhereInFile() throws Exception {
+        Path file = writeFile("ts,site\n" + "1,north\n".repeat(100_000) + "2, \"south\"\n");
+
+        assertThat(loadIntoNewTable(file, "--time-column=ts").rows()).endsWith("2|south");
+    }
+
+    @Test
+    void findsHeaderAfterDetailsWithNumber() throws Exception {
+        Path file = writeFile("Holder,Bakery\nSite,Park\nContract,1234567890\n\nkind,time,demand\n"
+                + BODY.replaceAll("(?m)^2", "Power,2"));
+
+        assertThat(loadIntoNewTable(file).rows())
+                .containsExactly("Power|" + EXPECTED_ROWS.getFirst(), "Power|" + EXPECTED_ROWS.getLast());
+    }
+
+    @Test
+    void skipsTotalWithoutLabelOnlyOnRequest() throws Exception {
+        assertThat(LoadedFile.loadWithAdvice(writeFile(CLEAN + ",1227.25\n")).rows())
+                .isEqualTo(EXPECTED_ROWS);
+        Path file = writeFile(CLEAN + ",1227.25\n" + BODY);
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--last-row=total"))
+                .hasMessageEndingWith("the time is missing");
+    }
+
+    @Test
+    void advisesHeaderLineForNumericNames() throws Exception {
+        assertThat(LoadedFile.loadWithAdvice(writeFile("time,0.5\n" + BODY)).rows())
+                .isEqualTo(EXPECTED_ROWS);
     }
 
     private Path writeFile(String content) throws IOException {

@@ -170,6 +170,13 @@ class TimeLayoutTest {
                 .assertIsSeries("2024-01-30T00:00", 60, 23);
     }
 
+    @Test
+    void advisesNoPeriodLengthForFewPeriods() throws Exception {
+        Path file = writeFile("date,period,v\n2024-01-30,1,5\n2024-01-30,25,6\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--period-minutes MINUTES");
+    }
+
     private Path writeSeries(String header, String rowFormat, int stepMinutes) throws IOException {
         return writeSeries(header, rowFormat, stepMinutes, index -> index);
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.CountingInputStream;
-import de.siegmar.fastcsv.reader.CsvReader;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import java.io.BufferedInputStream;
@@ -34,7 +33,6 @@ final class CsvFile implements InputFile {
     private final boolean compressed;
     private final Charset encoding;
     private final char delimiter;
-    private final CsvReader.CsvReaderBuilder dialect;
     private final Header header;
     private final List<Row> sample;
 
@@ -44,10 +42,8 @@ final class CsvFile implements InputFile {
         encoding = options.encoding;
         String prefix = readPrefix();
         delimiter = options.delimiter != null ? options.delimiter : DelimiterDetector.detectDelimiter(path, prefix);
-        // Trimming selects a slower parser, so it is enabled only where it is needed.
-        dialect = CsvPart.createDialect(delimiter).trimWhitespacesAroundQuotes(prefix.contains(delimiter + " \""));
         List<Row> rows = readFirstRows();
-        checkIsNotMeterData(rows.getFirst());
+        checkIsNotMeterData(rows);
         header = Header.find(path, rows, options);
         sample = rows.stream().filter(header::isDataRow).toList();
     }
@@ -89,7 +85,7 @@ final class CsvFile implements InputFile {
             long position = 0;
             CsvSplitter.Block block;
             while ((block = splitter.readBlock()) != null
-                    && visitor.test(new CsvPart(path, dialect, block, filter, input.getCount() - position))) {
+                    && visitor.test(new CsvPart(path, delimiter, block, filter, input.getCount() - position))) {
                 position = input.getCount();
             }
         } catch (IOException e) {
@@ -98,11 +94,20 @@ final class CsvFile implements InputFile {
     }
 
     /** The Australian meter data formats are CSV with different columns for each record type. */
-    private void checkIsNotMeterData(Row firstRow) {
-        if (firstRow.getCell(0).equals("100") && firstRow.getCell(1).matches("NEM1[23]")) {
+    private void checkIsNotMeterData(List<Row> rows) {
+        Row firstRow = rows.getFirst();
+        boolean hasHeaderRecord =
+                firstRow.getCell(0).equals("100") && firstRow.getCell(1).matches("NEM1[23]");
+        boolean startsWithMeterRecord = rows.size() > 1
+                && firstRow.getCell(0).equals("200")
+                && !firstRow.hasValue(2)
+                && rows.get(1).getCell(0).equals("300")
+                && rows.get(1).getCell(1).matches("20\\d{6}")
+                && rows.get(1).cells().size() != firstRow.cells().size();
+        if (hasHeaderRecord || startsWithMeterRecord) {
             throw new InvalidInputException(
                     "%s is in the %s meter data format, which cannot be loaded; convert it to CSV with a time and a value in each row",
-                    path, firstRow.getCell(1));
+                    path, hasHeaderRecord ? firstRow.getCell(1) : "NEM12");
         }
     }
 

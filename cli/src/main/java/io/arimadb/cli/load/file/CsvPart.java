@@ -11,10 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Parses one block of a CSV file, and yields the rows that are not blank and that pass {@code filter}. */
-record CsvPart(
-        Path path, CsvReader.CsvReaderBuilder dialect, CsvSplitter.Block block, Predicate<Row> filter, long byteCount)
+record CsvPart(Path path, char delimiter, CsvSplitter.Block block, Predicate<Row> filter, long byteCount)
         implements FilePart {
     static CsvReader.CsvReaderBuilder createDialect(char delimiter) {
         return CsvReader.builder()
@@ -33,7 +33,7 @@ record CsvPart(
     public void readRows(Consumer<Row> consumer) {
         RowBuilder builder = new RowBuilder();
         try {
-            for (Row row : dialect.build(builder, new CharArrayReader(block.text(), 0, block.length()))) {
+            for (Row row : chooseDialect().build(builder, new CharArrayReader(block.text(), 0, block.length()))) {
                 if (row.getWidth() > 0 && filter.test(row)) {
                     consumer.accept(row);
                 }
@@ -43,6 +43,17 @@ record CsvPart(
                     "%s, line %d, column %d: the closing quote is missing or is followed by text",
                     path, builder.getLineNumber(), builder.cells.size() + 1);
         }
+    }
+
+    /** Trimming selects a slower parser, so it is enabled only where it is needed. */
+    private CsvReader.CsvReaderBuilder chooseDialect() {
+        char[] text = block.text();
+        return createDialect(delimiter)
+                .trimWhitespacesAroundQuotes(delimiter != ' '
+                        && IntStream.range(1, block.length())
+                                .anyMatch(index -> text[index] == '"'
+                                        && text[index - 1] == ' '
+                                        && CsvSplitter.isFieldStart(text, index, delimiter)));
     }
 
     private final class RowBuilder extends AbstractBaseCsvCallbackHandler<Row> {

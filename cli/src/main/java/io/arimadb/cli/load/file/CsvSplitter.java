@@ -87,14 +87,14 @@ final class CsvSplitter {
                 quoted = false;
                 closingQuoteIndex = index;
             } else if (character == '"') {
-                quoted = index == closingQuoteIndex + 1 || isFieldStart(text, index);
+                quoted = index == closingQuoteIndex + 1 || isFieldStart(text, index, delimiter);
             }
         }
         lineCount += wholeLineCount;
         return end;
     }
 
-    private boolean isFieldStart(char[] text, int index) {
+    static boolean isFieldStart(char[] text, int index, char delimiter) {
         int previous = index - 1;
         while (previous >= 0 && text[previous] == ' ' && delimiter != ' ') {
             previous--;

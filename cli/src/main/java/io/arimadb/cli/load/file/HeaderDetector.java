@@ -69,7 +69,7 @@ final class HeaderDetector {
         if (valueColumns.length == 0) {
             return row.hasValues();
         }
-        return row.hasValue(valueColumns[0]) && row.cells().size() >= valueColumns.length;
+        return row.hasValue(valueColumns[0]) && row.cells().size() > valueColumns[valueColumns.length - 1];
     }
 
     private static long countNames(Row row) {
