@@ -23,6 +23,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts the current code on the data directories of a crashed cluster of each release, which the resource {@code
@@ -54,9 +56,10 @@ class UpgradeTest {
         }
     }
 
-    @Test
-    void opensDataOfThirdRelease() throws Exception {
-        try (ProcessCluster cluster = startCluster("release-0.3.0.tar.gz")) {
+    @ParameterizedTest
+    @ValueSource(strings = {"release-0.3.0.tar.gz", "release-0.4.0.tar.gz"})
+    void opensDataOfReleaseWithClustering(String archiveName) throws Exception {
+        try (ProcessCluster cluster = startCluster(archiveName)) {
             assertUpgrade(cluster);
             try (Client client = new Client(cluster.connect())) {
                 assertThat(client.getChunkRows()).isEqualTo(256);
