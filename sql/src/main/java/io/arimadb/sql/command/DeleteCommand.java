@@ -25,11 +25,12 @@ import java.util.Set;
 public record DeleteCommand(QueryEngine engine, QueryContext context) {
     public Plan planDelete(Statement.Delete delete, List<PgType> declaredTypes) {
         PgType keyType = resolveKeyType(delete);
-        ExpressionEvaluator evaluator = new ExpressionEvaluator(context, declaredTypes);
-        delete.condition()
+        List<ExpressionEvaluator.Operand> bounds = delete.condition()
                 .streamComparisons()
-                .forEach(comparison -> evaluator.inferParameterType(comparison.bound(), keyType));
-        return evaluator.createPlan(delete, engine, values -> formatTag(deleteRows(delete, values)));
+                .map(comparison -> new ExpressionEvaluator.Operand(comparison.bound(), keyType))
+                .toList();
+        return new ExpressionEvaluator(engine, context, bounds, declaredTypes)
+                .createPlan(delete, values -> formatTag(deleteRows(delete, values)));
     }
 
     public static String formatTag(long rowCount) {

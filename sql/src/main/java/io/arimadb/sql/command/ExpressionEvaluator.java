@@ -19,19 +19,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the parameter types of an INSERT or DELETE, and evaluates its expressions. */
 final class ExpressionEvaluator {
+    private final QueryEngine engine;
     private final QueryContext context;
     private final List<PgType> declaredTypes;
     private final List<PgType> parameterTypes;
     private @Nullable PreparedQuery computedQuery;
 
-    ExpressionEvaluator(QueryContext context, List<PgType> declaredTypes) {
+    /** An expression, and the type of the column that it is assigned to or compared with. */
+    record Operand(Expression expression, PgType contextType) {}
+
+    /** {@code operands} are in the order of the statement. */
+    ExpressionEvaluator(QueryEngine engine, QueryContext context, List<Operand> operands, List<PgType> declaredTypes) {
+        this.engine = engine;
         this.context = context;
         this.declaredTypes = declaredTypes;
-        this.parameterTypes = new ArrayList<>(declaredTypes);
+        this.parameterTypes = SharedParameters.inferTypes(operands, declaredTypes, engine, context);
+        operands.forEach(operand -> inferParameterType(operand.expression(), operand.contextType()));
     }
 
     /** Gives an undeclared parameter in {@code expression} the type of its cast, or else {@code contextType}. */
-    void inferParameterType(Expression expression, PgType contextType) {
+    private void inferParameterType(Expression expression, PgType contextType) {
         if (expression instanceof Expression.Cast cast) {
             inferParameterType(cast.operand(), cast.type());
         } else if (expression instanceof Expression.Parameter(int index)) {
@@ -45,7 +52,7 @@ final class ExpressionEvaluator {
     }
 
     /** Completes the analysis; {@code command} receives the values of one execution and returns the command tag. */
-    Plan createPlan(Statement.ExpressionStatement statement, QueryEngine engine, Function<Values, String> command) {
+    Plan createPlan(Statement.ExpressionStatement statement, Function<Values, String> command) {
         String sql = statement.computedQuery();
         if (sql != null) {
             computedQuery = engine.prepare(sql, List.copyOf(parameterTypes), context);
@@ -98,7 +105,7 @@ final class ExpressionEvaluator {
                     requireNonNull(computedQuery)
                             .getColumns()
                             .get(computed.columnIndex())
-                            .type();
+                            .getValueType();
             };
         }
 

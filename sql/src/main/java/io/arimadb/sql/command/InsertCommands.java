@@ -15,6 +15,7 @@ import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,15 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
         int fieldCount = insert.rows().getFirst().size();
         List<Column> columns = selectColumns(insert.tableName(), insert.columnNames(), fieldCount)
                 .getColumns();
-        ExpressionEvaluator evaluator = new ExpressionEvaluator(context, declaredTypes);
+        List<ExpressionEvaluator.Operand> operands = new ArrayList<>();
         for (List<Expression> row : insert.rows()) {
             for (int index = 0; index < fieldCount; index++) {
-                evaluator.inferParameterType(
-                        row.get(index), ColumnTypes.toPgType(columns.get(index).type()));
+                operands.add(new ExpressionEvaluator.Operand(
+                        row.get(index), ColumnTypes.getDeclaredType(columns.get(index))));
             }
         }
-        return evaluator.createPlan(insert, engine, values -> insertValues(insert, values));
+        return new ExpressionEvaluator(engine, context, operands, declaredTypes)
+                .createPlan(insert, values -> insertValues(insert, values));
     }
 
     private String insertValues(Statement.InsertValues insert, ExpressionEvaluator.Values values) {
@@ -74,7 +76,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
             while (cursor.next()) {
                 for (int index = 0; index < columns.size(); index++) {
                     assembler.appendValue(
-                            index, cursor.getValue(index), columns.get(index).type());
+                            index, cursor.getValue(index), columns.get(index).getValueType());
                 }
                 endRow(assembler, tableName);
                 rowCount++;

@@ -63,7 +63,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         List<Column> columns = new ArrayList<>();
         for (ResultColumn column : queryColumns) {
             String name = columns.size() < names.size() ? names.get(columns.size()) : column.name();
-            columns.add(ColumnTypes.createColumn(name, column.type(), false));
+            columns.add(ColumnTypes.createColumn(name, column.getValueType(), false));
         }
         return TableSchema.of(columns, create.timeColumnName());
     }

@@ -54,8 +54,12 @@ public final class RowAssembler {
             return;
         }
         try {
+            PgType declaredType = ColumnTypes.getDeclaredType(getColumn(fieldIndex));
+            Object converted = Casts.castValue(value, type, declaredType, timeZone);
+            DateTimes.checkStorable(converted);
             ColumnTypes.appendValue(
-                    vectors[columnIndexes[fieldIndex]], Casts.castValue(value, type, fieldTypes[fieldIndex], timeZone));
+                    vectors[columnIndexes[fieldIndex]],
+                    Casts.castValue(converted, declaredType, fieldTypes[fieldIndex], timeZone));
         } catch (ArimadbException e) {
             throw addColumnName(e, fieldIndex);
         }

@@ -1,6 +1,7 @@
 package io.arimadb.sql.statement;
 
 import io.arimadb.sql.type.PgType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A value in INSERT or DELETE. Only {@link Computed} needs the query engine. */
@@ -15,5 +16,5 @@ public sealed interface Expression {
     record Cast(Expression operand, PgType type) implements Expression {}
 
     /** Any other expression: a column of {@link Statement.ExpressionStatement#computedQuery()}. */
-    record Computed(int columnIndex) implements Expression {}
+    record Computed(int columnIndex, String sql, List<Integer> parameterIndexes) implements Expression {}
 }

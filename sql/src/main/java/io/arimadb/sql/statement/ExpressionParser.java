@@ -30,7 +30,8 @@ final class ExpressionParser {
             return expression;
         }
         computedExpressions.add("(" + cursor.getSourceText() + ")");
-        return new Expression.Computed(computedExpressions.size() - 1);
+        return new Expression.Computed(
+                computedExpressions.size() - 1, computedExpressions.getLast(), cursor.listParameterIndexes());
     }
 
     @Nullable

@@ -211,6 +211,14 @@ final class TokenCursor {
         return sql.substring(tokens.getFirst().start(), tokens.getLast().end());
     }
 
+    /** Returns the zero-based index of each parameter among the tokens, whatever the position. */
+    List<Integer> listParameterIndexes() {
+        return tokens.stream()
+                .filter(token -> token.kind() == Kind.PARAMETER)
+                .map(token -> Integer.parseInt(token.value()) - 1)
+                .toList();
+    }
+
     void checkSyntax(boolean isValid) {
         if (!isValid) {
             throw createSyntaxError();

@@ -1,9 +1,11 @@
 package io.arimadb.sql.type;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -22,6 +24,12 @@ public final class Casts {
             ImmutableList.of(PgType.DATE, PgType.TIMESTAMP, PgType.TIMESTAMPTZ),
             ImmutableList.of(PgType.TIME, PgType.INTERVAL),
             ImmutableList.of(PgType.CHAR, PgType.BPCHAR, PgType.NAME, PgType.VARCHAR, PgType.TEXT));
+
+    private static final int FLOAT_DIGIT_COUNT = 6;
+    /** The digits that survive a round trip through a double. */
+    private static final int DOUBLE_DIGIT_COUNT = 15;
+    /** Beyond this magnitude, rounding to {@link #DOUBLE_DIGIT_COUNT} would change the fraction too much. */
+    private static final double MAX_ROUNDED_MAGNITUDE = 1e12;
 
     private Casts() {}
 
@@ -51,16 +59,15 @@ public final class Casts {
             return value;
         }
         if (value instanceof String text) {
-            return targetType.parseText(text, timeZone);
+            return targetType.parseText(
+                    sourceType == PgType.BPCHAR ? CharMatcher.is(' ').trimTrailingFrom(text) : text, timeZone);
         }
         Object result = switch (targetType) {
             case TEXT, VARCHAR, BPCHAR, NAME ->
                 value instanceof Boolean ? value.toString() : sourceType.formatText(value, timeZone);
             default ->
                 value instanceof Number number
-                        ? castNumber(
-                                sourceType == PgType.NUMERIC && isFinite(number) ? toBigDecimal(number) : number,
-                                targetType)
+                        ? castNumber(number, sourceType, targetType)
                         : castDateTime(value, targetType, timeZone);
         };
         if (result == null) {
@@ -70,6 +77,22 @@ public final class Casts {
                             + " of type " + sourceType.getSqlName() + " to " + targetType.getSqlName());
         }
         return result;
+    }
+
+    /** Returns the significant digits that a cast of the floating-point {@code type} to numeric keeps. */
+    public static int getNumericDigitCount(PgType type) {
+        return type == PgType.FLOAT4 ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT;
+    }
+
+    public static BigDecimal roundDigits(double value, int digitCount) {
+        return new BigDecimal(value, new MathContext(digitCount, RoundingMode.HALF_EVEN)).stripTrailingZeros();
+    }
+
+    /** Returns the decimal that a finite numeric in a double stands for: 0.29 * 100 gives 29, not 28.999... */
+    public static BigDecimal removeBinaryError(double value) {
+        return Math.abs(value) < MAX_ROUNDED_MAGNITUDE
+                ? BigDecimal.valueOf(value).round(new MathContext(DOUBLE_DIGIT_COUNT, RoundingMode.HALF_EVEN))
+                : BigDecimal.valueOf(value);
     }
 
     public static boolean isFinite(Number number) {
@@ -89,14 +112,22 @@ public final class Casts {
         return number instanceof Double || number instanceof Float;
     }
 
-    private static @Nullable Object castNumber(Number number, PgType targetType) {
+    private static @Nullable Object castNumber(Number number, PgType sourceType, PgType targetType) {
+        boolean isFiniteFloat = isFloatingPoint(number) && isFinite(number);
+        boolean isNumericInDouble = isFiniteFloat && sourceType == PgType.NUMERIC;
+        Number roundedOperand = isNumericInDouble ? removeBinaryError(number.doubleValue()) : number;
+        // A numeric has no negative zero.
+        Number operand = isNumericInDouble ? toBigDecimal(number) : number;
         return switch (targetType) {
-            case INT2 -> (short) roundToInteger(number, targetType);
-            case INT4 -> (int) roundToInteger(number, targetType);
-            case INT8 -> roundToInteger(number, targetType);
-            case FLOAT4 -> checkFloatingPointRange(number, number.floatValue(), targetType);
-            case FLOAT8 -> checkFloatingPointRange(number, number.doubleValue(), targetType);
-            case NUMERIC -> isFinite(number) ? toBigDecimal(number) : (Object) number.doubleValue();
+            case INT2 -> (short) roundToInteger(roundedOperand, targetType);
+            case INT4 -> (int) roundToInteger(roundedOperand, targetType);
+            case INT8 -> roundToInteger(roundedOperand, targetType);
+            case FLOAT4 -> checkFloatingPointRange(operand, operand.floatValue(), targetType);
+            case FLOAT8 -> checkFloatingPointRange(operand, operand.doubleValue(), targetType);
+            case NUMERIC ->
+                isFiniteFloat
+                        ? roundDigits(number.doubleValue(), getNumericDigitCount(sourceType))
+                        : isFinite(number) ? toBigDecimal(number) : (Object) number.doubleValue();
             default -> null;
         };
     }

@@ -33,6 +33,11 @@ public final class ColumnTypes {
         };
     }
 
+    /** Returns the type to which a value for {@code column} is cast. */
+    public static PgType getDeclaredType(Column column) {
+        return column.declaredNumeric() ? PgType.NUMERIC : toPgType(column.type());
+    }
+
     /** Returns the column that stores values of {@code type}. */
     public static Column createColumn(String name, PgType type, boolean notNull) {
         ColumnType columnType = switch (type) {

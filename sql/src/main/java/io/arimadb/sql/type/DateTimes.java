@@ -100,6 +100,23 @@ public final class DateTimes {
         return postgresMicros + POSTGRES_EPOCH_MICROS;
     }
 
+    /** Throws if {@code value} is a date or timestamp that no literal can express. */
+    public static void checkStorable(Object value) {
+        boolean isStorable = switch (value) {
+            case LocalDate date -> date.toEpochDay() > MIN_EPOCH_DAY && date.toEpochDay() < MAX_EPOCH_DAY;
+            case LocalDateTime time -> time.getYear() >= 1 && time.toLocalDate().toEpochDay() < MAX_EPOCH_DAY;
+            case Instant instant -> {
+                long epochDay = LocalDate.ofInstant(instant, ZoneOffset.UTC).toEpochDay();
+                yield epochDay >= MIN_EPOCH_DAY && epochDay <= MAX_EPOCH_DAY;
+            }
+            default -> true;
+        };
+        if (!isStorable) {
+            throw new ArimadbException(
+                    ErrorCode.DATETIME_FIELD_OVERFLOW, "date/time value " + value + " is outside the years 1 to 9999");
+        }
+    }
+
     private static void checkRange(long postgresDay, long binaryValue) {
         long epochDay = postgresDay + POSTGRES_EPOCH_DAY;
         if (epochDay < MIN_EPOCH_DAY || epochDay > MAX_EPOCH_DAY) {

@@ -9,7 +9,6 @@ import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SessionErrorTest extends SqlTestBase {
@@ -31,11 +30,7 @@ class SessionErrorTest extends SqlTestBase {
                     .getFirst();
 
             // The scan of t starts after the call, and finds no memory.
-            try (var _ = budget.reserveBytes(
-                    identity,
-                    "a test",
-                    budget.getShareBytes(identity) - budget.getUserBytes(identity),
-                    Duration.ofMinutes(2))) {
+            try (var _ = budget.chargeBytes(identity, "a test", budget.getMaxShareBytes())) {
                 assertSqlError(
                                 "40003",
                                 () -> execute(analyst, "SELECT value FROM arima_delete(%s), t".formatted(searchId)))

@@ -6,10 +6,10 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -18,12 +18,6 @@ import java.util.function.UnaryOperator;
 
 /** Functions of numbers, chiefly of a {@code numeric} that is held in a double. */
 final class NumericFunctions {
-    /** The digits that survive a round trip through a double. */
-    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
-
-    /** Beyond this magnitude, rounding to {@link #DOUBLE_DIGITS} would change the fraction too much. */
-    private static final double MAX_ROUNDED_MAGNITUDE = 1e12;
-
     private static final int MAX_SCALE = 400;
 
     /** DuckDB allocates a string or list in one piece, before it checks the memory limit. */
@@ -37,16 +31,12 @@ final class NumericFunctions {
             throw new ArimadbException(
                     ErrorCode.FEATURE_NOT_SUPPORTED, "%s is not supported as a decimal number".formatted(value));
         }
-        return Math.abs(value) < MAX_ROUNDED_MAGNITUDE
-                ? BigDecimal.valueOf(value).round(DOUBLE_DIGITS)
-                : BigDecimal.valueOf(value);
+        return Casts.removeBinaryError(value);
     }
 
     /** Casts a floating-point value to numeric, which keeps {@code digitCount} significant digits. */
     public static double roundDigits(double value, int digitCount) {
-        return Double.isFinite(value)
-                ? new BigDecimal(value, new MathContext(digitCount, RoundingMode.HALF_EVEN)).doubleValue()
-                : value;
+        return Double.isFinite(value) ? Casts.roundDigits(value, digitCount).doubleValue() : value;
     }
 
     /** Rounds to {@code scale} decimals; {@code mode} names a {@link RoundingMode}. */

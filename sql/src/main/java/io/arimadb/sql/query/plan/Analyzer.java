@@ -22,20 +22,22 @@ import java.util.Set;
  */
 final class Analyzer {
     private final Compiler compiler;
+    private final boolean pushesDown;
     /** The analyzed common table expressions in scope, outermost first. */
     private final List<Node> commonTables;
     /** Their names, and those of the enclosing recursive ones. */
     private final Set<String> commonTableNames;
 
-    private Analyzer(Compiler compiler, List<Node> commonTables, Set<String> commonTableNames) {
+    private Analyzer(Compiler compiler, boolean pushesDown, List<Node> commonTables, Set<String> commonTableNames) {
+        this.pushesDown = pushesDown;
         this.compiler = compiler;
         this.commonTables = new ArrayList<>(commonTables);
         this.commonTableNames = new HashSet<>(commonTableNames);
     }
 
-    /** Resolves {@code query} in place. */
-    static void resolveQuery(Node query, Compiler compiler) {
-        new Analyzer(compiler, List.of(), Set.of()).analyzeQuery(query);
+    /** Resolves {@code query} in place. Without {@code pushesDown}, every clause stays in the query. */
+    static void resolveQuery(Node query, Compiler compiler, boolean pushesDown) {
+        new Analyzer(compiler, pushesDown, List.of(), Set.of()).analyzeQuery(query);
     }
 
     private void analyzeQuery(Node query) {
@@ -58,7 +60,7 @@ final class Analyzer {
 
     private void analyzeTree(Node node) {
         if (node.isQuery()) {
-            new Analyzer(compiler, commonTables, commonTableNames).analyzeQuery(node);
+            new Analyzer(compiler, pushesDown, commonTables, commonTableNames).analyzeQuery(node);
             return;
         }
         if (findFunction(node).isPresent()) {
@@ -135,7 +137,11 @@ final class Analyzer {
             if (schema.isEmpty()) {
                 compiler.addUnqualifiedName(name);
             }
-            SelectBlock block = new SelectBlock(select, table, compiler, commonTables);
+            SelectBlock block = new SelectBlock(
+                    pushesDown ? select : Nodes.createSelect(Nodes.createStar(), List.of()),
+                    table,
+                    compiler,
+                    commonTables);
             compiler.replaceTable(
                     table,
                     view.isPresent()

@@ -14,7 +14,6 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
-import io.arimadb.sql.query.syntax.TypeNames;
 import io.arimadb.sql.query.translate.Environment;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import io.arimadb.sql.query.translate.SqlType;
@@ -57,9 +56,24 @@ final class Compiler implements Environment {
             parameterTypes.addAll(
                     Collections.nCopies(Math.max(0, getNumber(parameter) - parameterTypes.size()), PgType.UNKNOWN));
         }
-        for (Node cast : query.findAll(node -> node.hasClass("CAST"))) {
-            TypeNames.findType(cast.getNode("type_expr")).ifPresent(type -> inferType(cast.getNode("child"), type));
+    }
+
+    /**
+     * Returns {@code declaredTypes} with the types of the other parameters of {@code query}. As in PostgreSQL, the first use
+     * decides. A compilation visits the uses in another order, since it pushes conditions down first.
+     */
+    static List<PgType> inferParameterTypes(
+            Database database, StatementScope scope, Node query, List<PgType> declaredTypes) {
+        Compiler compiler = new Compiler(database, scope, query, declaredTypes, Map.of());
+        if (compiler.parameterTypes.contains(PgType.UNKNOWN)) {
+            Node copy = query.copyTree();
+            // The compilation reports an error.
+            var _ = tryCompile(() -> {
+                Analyzer.resolveQuery(copy, compiler, /* pushesDown= */ false);
+                return QueryTranslator.translateStatement(copy, compiler);
+            });
         }
+        return compiler.parameterTypes;
     }
 
     StatementScope getScope() {

@@ -34,9 +34,14 @@ public final class QueryPlan {
             Database database,
             StatementScope scope) {
         Node query = new SqlParser(database).parseQuery(sql);
-        Compiler compiler = new Compiler(database, scope, query, declaredTypes, scalesByParameter);
+        Compiler compiler = new Compiler(
+                database,
+                scope,
+                query,
+                Compiler.inferParameterTypes(database, scope, query, declaredTypes),
+                scalesByParameter);
         parameterScales = new ParameterScales(query);
-        Analyzer.resolveQuery(query, compiler);
+        Analyzer.resolveQuery(query, compiler, /* pushesDown= */ true);
         select = compiler.compileSelect(query);
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();

@@ -24,7 +24,8 @@ public final class TableColumns {
 
     public static List<ResultColumn> getResultColumns(TableSchema schema) {
         return getVisibleColumns(schema).stream()
-                .map(column -> new ResultColumn(column.name(), ColumnTypes.toPgType(column.type())))
+                .map(column ->
+                        new ResultColumn(column.name(), ColumnTypes.toPgType(column.type()), column.declaredNumeric()))
                 .toList();
     }
 }

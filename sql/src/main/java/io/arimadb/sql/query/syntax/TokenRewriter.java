@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Rewrites PostgreSQL syntax that DuckDB's parser rejects or conflates. Every token is printed anew, so DuckDB sees
@@ -31,6 +32,10 @@ public final class TokenRewriter {
     private static final ImmutableSet<String> INTERVAL_UNITS =
             ImmutableSet.of("year", "month", "day", "hour", "minute", "second");
 
+    /** The words that DuckDB's parser accepts, and drops, after the type {@code interval}. */
+    private static final Pattern INTERVAL_FIELD = Pattern.compile(
+            "(year|quarter|month|week|day|hour|minute|(milli|micro)?second|decade)s?|centur(y|ies)|millenni(um|a)");
+
     /** Syntax of PostgreSQL that DuckDB's parser rejects or misreads, with the name that an error gives it. */
     private static final ImmutableMap<List<String>, String> UNSUPPORTED_SYNTAX =
             ImmutableMap.<List<String>, String>builder()
@@ -45,6 +50,7 @@ public final class TokenRewriter {
                     .put(List.of("from", "rows", "from"), "ROWS FROM")
                     .put(List.of("similar"), "SIMILAR TO")
                     .put(List.of("variadic"), "VARIADIC")
+                    .put(List.of("::", "setof"), "SETOF")
                     .put(List.of("using", "<"), "ORDER BY with USING")
                     .put(List.of("using", ">"), "ORDER BY with USING")
                     .put(List.of("search", "depth"), "SEARCH")
@@ -135,6 +141,14 @@ public final class TokenRewriter {
     }
 
     private void checkSupported() {
+        if (matches(0, "interval")
+                && hasKind(1, Token.Kind.WORD)
+                && INTERVAL_FIELD.matcher(getValue(1)).matches()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the type interval %1$s is not supported; multiply a number by interval '1 %1$s'"
+                            .formatted(getValue(1)));
+        }
         if (matches(-1, "as") || matches(-1, ".")) {
             return;
         }
@@ -220,7 +234,9 @@ public final class TokenRewriter {
             output.add("float4");
             return 1;
         }
-        if ((matches(0, "char") || matches(0, "character")) && !matches(1, "varying") && isCastTarget) {
+        if ((matches(0, "char") || matches(0, "character") || matches(0, "nchar"))
+                && !matches(1, "varying")
+                && isCastTarget) {
             output.add(hasModifier() ? "bpchar" : "bpchar(1)");
             return 1;
         }

@@ -6,6 +6,7 @@ import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.builtin.JavaFunctions;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TypeNames;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
@@ -14,8 +15,6 @@ import java.util.function.UnaryOperator;
 /** Translates conversions between types. */
 final class CastTranslator {
     private static final SqlType TEXT = SqlType.of(PgType.TEXT);
-    private static final int FLOAT_DIGIT_COUNT = 6;
-    private static final int DOUBLE_DIGIT_COUNT = 15;
 
     private CastTranslator() {}
 
@@ -37,6 +36,9 @@ final class CastTranslator {
     }
 
     static Expr castWithModifiers(Expr operand, PgType type, List<Integer> modifiers) {
+        Errors.checkSyntax(
+                modifiers.size() <= (type == PgType.NUMERIC ? 2 : 1),
+                "too many modifiers for type " + type.getSqlName());
         if (type == PgType.NUMERIC) {
             return modifiers.isEmpty()
                     ? castToNumeric(operand)
@@ -154,12 +156,15 @@ final class CastTranslator {
 
     /** DuckDB rounds a float's ties to even and a DECIMAL's away from zero, as PostgreSQL does. */
     private static String getNumberTemplate(SqlType source, SqlType target) {
+        if (target.isFloat() && source.pgType() == PgType.NUMERIC && !source.isDecimal()) {
+            // A numeric has no negative zero, which adding zero removes.
+            return target.pgType() == PgType.FLOAT4 ? "java_round_to_real(%s + 0::DOUBLE)" : "%s + 0::DOUBLE";
+        }
         if (target.pgType() == PgType.FLOAT4 && !source.isInteger() && !source.isDecimal()) {
             return "java_round_to_real(%s)";
         }
         String operand = source.isFloat() && target.pgType() == PgType.NUMERIC
-                ? "java_round_digits(%s, " + (source.pgType() == PgType.FLOAT4 ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT)
-                        + ")"
+                ? "java_round_digits(%s, " + Casts.getNumericDigitCount(source.pgType()) + ")"
                 : "%s";
         boolean isInexactNumeric = !source.isDecimal() && (source.pgType() == PgType.NUMERIC || !operand.equals("%s"));
         if (isInexactNumeric && target.isDecimal()) {

@@ -123,11 +123,16 @@ final class ExpressionTranslator {
                         scope));
     }
 
-    private static Expr translateBranches(Node node, List<String> conditions, Scope scope) {
-        List<Node> branches =
-                new ArrayList<>(Lists.transform(node.getNodes("case_checks"), check -> check.getNode("then_expr")));
-        branches.add(node.getNode("else_expr"));
-        List<Expr> results = Coercions.unifyValues(translateAll(branches, scope), "CASE");
+    /** Translates each of the lazy {@code conditionView} before its result, the order in which parameters get their types. */
+    private static Expr translateBranches(Node node, List<String> conditionView, Scope scope) {
+        List<String> conditions = new ArrayList<>();
+        List<Expr> branches = new ArrayList<>();
+        for (Node check : node.getNodes("case_checks")) {
+            conditions.add(conditionView.get(conditions.size()));
+            branches.add(translateExpression(check.getNode("then_expr"), scope));
+        }
+        branches.add(translateExpression(node.getNode("else_expr"), scope));
+        List<Expr> results = Coercions.unifyValues(branches, "CASE");
         return Expr.of(
                 Streams.zip(
                                 conditions.stream(),

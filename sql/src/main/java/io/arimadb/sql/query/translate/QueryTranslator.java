@@ -31,7 +31,8 @@ public final class QueryTranslator {
             if (column.value().getPgType() == PgType.RECORD) {
                 throw Errors.createUnsupportedError("a record in result column \"%s\"".formatted(column.name()));
             }
-            columns.add(new ResultColumn(column.name(), column.value().type().getResultType()));
+            SqlType type = column.value().type();
+            columns.add(new ResultColumn(column.name(), type.getResultType(), type.equals(SqlType.STORED_NUMERIC)));
         }
         return new Translation(query.sql(), List.copyOf(columns));
     }

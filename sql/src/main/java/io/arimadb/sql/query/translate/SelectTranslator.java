@@ -26,16 +26,17 @@ final class SelectTranslator {
         FromTranslator.Item from = table.hasType("EMPTY") ? null : fromTranslator.translateItem(table, Namespace.EMPTY);
         FrameBounds frameBounds = new FrameBounds(select, outerScope.depth());
         Scope scope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
-        // A parameter takes its type from its first typed use, and a condition is the likeliest place for one.
-        String where = translateClause(select, "where_clause", "WHERE", scope);
+        // A parameter takes its type from its first typed use, so the clauses are translated in PostgreSQL's order.
         List<Query.Column> columns = select.getNodes("select_list").stream()
                 .flatMap(item -> translateItem(item, scope).stream())
                 .toList();
+        String where = translateClause(select, "where_clause", "WHERE", scope);
+        String having = translateClause(select, "having", "HAVING", scope);
         String distinct = findModifier(select, "DISTINCT_MODIFIER")
                 .map(modifier -> translateDistinct(select, modifier, columns, scope))
                 .orElse("");
         String laterClauses = translateGroups(select, columns, scope)
-                + translateClause(select, "having", "HAVING", scope)
+                + having
                 + translateOrderAndLimit(select, columns, scope, !distinct.equals("DISTINCT "));
         String input = frameBounds.extendInput(
                 (from == null ? "" : " FROM " + from.sql()) + where, fromTranslator.getRelationAliases());

@@ -1,0 +1,59 @@
+package io.arimadb.sql.wire;
+
+import static io.arimadb.sql.wire.WireClient.encodeMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.arimadb.sql.SqlTestBase;
+import io.arimadb.sql.type.PgType;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An undeclared parameter has the type of its first use, as in PostgreSQL 15. */
+class ParameterTypeTest extends SqlTestBase {
+    @BeforeEach
+    void createTables() throws Exception {
+        execute("CREATE TABLE t (ts timestamptz, day date, price numeric); CREATE TABLE u (ts date)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ts < $1 AND ts >= $1::date             | TIMESTAMPTZ
+            ts >= $1::date AND ts < $1             | DATE
+            ts < $1::date + 1 AND ts >= $1         | DATE
+            ts >= $1 AND ts < $1::date + 1         | TIMESTAMPTZ
+            ts >= ($1) AND ts < $1::date + 1       | TIMESTAMPTZ
+            ts BETWEEN date($1) AND $1::timestamp  | DATE
+            """)
+    void selectAndDeleteAgree(String condition, PgType expectedType) throws Exception {
+        assertThat(describeParameter("SELECT * FROM t WHERE " + condition)).isEqualTo(expectedType);
+        assertThat(describeParameter("DELETE FROM t WHERE " + condition)).isEqualTo(expectedType);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT count(*) FILTER (WHERE ts >= $1) FROM t WHERE day <= $1         | TIMESTAMPTZ
+            SELECT * FROM t WHERE day <= $1 AND ts <= $1                           | DATE
+            SELECT CASE WHEN ts > $1 THEN $1::date END FROM t                      | TIMESTAMPTZ
+            SELECT * FROM u JOIN t USING (ts) WHERE ts < $1                        | TIMESTAMPTZ
+            SELECT * FROM t WHERE ts > $1 AND day IN (SELECT ts FROM u WHERE ts > $1) | TIMESTAMPTZ
+            INSERT INTO t (day, ts) VALUES ($1::date + 1, $1)                      | DATE
+            INSERT INTO t (ts, price) VALUES (now(), $1)                           | NUMERIC
+            """)
+    void firstUseDecides(String sql, PgType expectedType) throws Exception {
+        assertThat(describeParameter(sql)).isEqualTo(expectedType);
+    }
+
+    private static PgType describeParameter(String sql) throws Exception {
+        try (WireClient client = WireClient.openSession()) {
+            client.sendBytes(encodeMessage('P', "", sql, (short) 0), encodeMessage('D', "S"), encodeMessage('S'));
+            assertThat(client.readMessage().getSummary()).isEqualTo("1");
+            byte[] description = client.readMessage().payload();
+            return PgType.findByOid(
+                            Ints.fromByteArray(Arrays.copyOfRange(description, Short.BYTES, description.length)))
+                    .orElseThrow();
+        }
+    }
+}
