@@ -10,8 +10,10 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.type.PgType;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The views that operators read. */
 final class ClusterViews {
@@ -47,23 +49,18 @@ final class ClusterViews {
                     .withColumn(
                             "memory_used_bytes",
                             PgType.INT8,
-                            segment -> segment.usage().getMemoryUsedBytes())
+                            segment -> segment.getUsage(SegmentUsage::getMemoryUsedBytes))
                     .withColumn(
                             "memory_budget_bytes",
                             PgType.INT8,
-                            segment -> segment.usage().getMemoryBudgetBytes())
+                            segment -> segment.getUsage(SegmentUsage::getMemoryBudgetBytes))
                     .withColumn(
-                            "disk_used_bytes",
-                            PgType.INT8,
-                            segment -> segment.usage().getDiskUsedBytes())
+                            "disk_used_bytes", PgType.INT8, segment -> segment.getUsage(SegmentUsage::getDiskUsedBytes))
                     .withColumn(
                             "disk_budget_bytes",
                             PgType.INT8,
-                            segment -> segment.usage().getDiskBudgetBytes()),
-            scope -> listWorkers(scope)
-                    .flatMap(worker -> IntStream.range(0, worker.segments().size())
-                            .mapToObj(index ->
-                                    new Segment(worker, index, worker.segments().get(index)))));
+                            segment -> segment.getUsage(SegmentUsage::getDiskBudgetBytes)),
+            scope -> listWorkers(scope).flatMap(ClusterViews::listSegments));
 
     private static final View<TableReplication> REPLICATION = new View<>(
             "arimadb_replication",
@@ -100,11 +97,24 @@ final class ClusterViews {
 
     static final ImmutableList<View<?>> VIEWS = ImmutableList.of(CLUSTER, COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
 
-    private record Segment(WorkerStatus worker, int index, SegmentUsage usage) {}
+    /** {@code index} is null for a worker whose segments are unknown. */
+    record Segment(WorkerStatus worker, @Nullable Integer index) {
+        @Nullable
+        Long getUsage(ToLongFunction<SegmentUsage> getter) {
+            return index == null ? null : getter.applyAsLong(worker.segments().get(index));
+        }
+    }
 
     private ClusterViews() {}
 
     private static Stream<WorkerStatus> listWorkers(StatementScope scope) {
         return scope.getCoordinator().getMembership().getWorkers().stream();
+    }
+
+    /** Leaving the view is the signal to stop a worker, so one that has sent this process no heartbeat has a row too. */
+    static Stream<Segment> listSegments(WorkerStatus worker) {
+        return worker.segments().isEmpty()
+                ? Stream.of(new Segment(worker, null))
+                : IntStream.range(0, worker.segments().size()).mapToObj(index -> new Segment(worker, index));
     }
 }
