@@ -2,6 +2,9 @@ package io.arimadb.worker;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.NodeAddress;
@@ -24,17 +27,23 @@ import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** One worker process: a machine's segments, with their blocks and chunks. */
 public final class Worker implements AutoCloseable {
 
+    private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(1);
+
     private final FairExecutor executor =
             new FairExecutor("compute", Runtime.getRuntime().availableProcessors());
     private final MemoryBudget memoryBudget = MemoryBudget.createForProcess();
+    private final DataDirectory dataDirectory;
     private final BlockStore blockStore;
     private final BlockScrubber scrubber;
     private final int segmentCount;
@@ -46,12 +55,10 @@ public final class Worker implements AutoCloseable {
     private final WorkerMembership membership;
     private final WorkerWarmUp warmUp;
 
-    private Worker(WorkerConfig config) {
+    private Worker(WorkerConfig config, DataDirectory dataDirectory) {
+        this.dataDirectory = dataDirectory;
         segmentCount = config.segmentCount();
-
-        List<Path> directories = IntStream.range(0, segmentCount)
-                .mapToObj(index -> config.dataDirectory().resolve("segment-" + index))
-                .toList();
+        List<Path> directories = dataDirectory.getSegments();
         BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes(), memoryBudget);
         blockStore = blocks;
         scrubber = new BlockScrubber(blocks);
@@ -70,7 +77,7 @@ public final class Worker implements AutoCloseable {
         chunkService = new ChunkService(
                 chunkStore,
                 blocks::open,
-                bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes)),
+                bytes -> BlockService.runOnDiskThread(() -> blocks.write(bytes, true)),
                 peers,
                 executor,
                 memoryBudget,
@@ -91,9 +98,12 @@ public final class Worker implements AutoCloseable {
                 config.tls(),
                 WorkerIdCheck.interceptServices(membership::getWorkerId, services));
         membership.joinCluster(config.coordinators());
-        // Workers without TLS share one machine and often serve only short series, so they warm up on demand.
+        // Workers on loopback share one machine and often serve only short series, so they warm up on demand.
+        boolean isLoopback = new InetSocketAddress(config.bindAddress().host(), 0)
+                .getAddress()
+                .isLoopbackAddress();
         warmUp = new WorkerWarmUp(
-                config.tls() == null ? this::sumBlockBytes : () -> Long.MAX_VALUE,
+                isLoopback ? this::sumBlockBytes : () -> Long.MAX_VALUE,
                 activity,
                 chunkStore,
                 new RedistributionWarmUp(config.tls(), executor, memoryBudget, chunkService::connectToPeer),
@@ -102,7 +112,28 @@ public final class Worker implements AutoCloseable {
 
     /** Starts serving, and joins the cluster in the background. */
     public static Worker start(WorkerConfig config) {
-        return new Worker(config);
+        DataDirectory dataDirectory = new DataDirectory(config.dataDirectory(), config.segmentCount());
+        try {
+            return new Worker(config, dataDirectory);
+        } catch (RuntimeException e) {
+            dataDirectory.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Never returns, but throws once the data directory or a segment was emptied or replaced. The process must then exit:
+     * only a start locks the directories, and checks which cluster and which disk they are.
+     */
+    public void monitorDirectories() {
+        Optional<Path> unlocked;
+        while ((unlocked = dataDirectory.findUnlockedDirectory()).isEmpty()) {
+            Blocking.sleep(LOCK_CHECK_INTERVAL);
+        }
+        throw new ArimadbException(
+                ErrorCode.IO_ERROR,
+                "%s was emptied, moved or replaced while the worker was running; start the worker again"
+                        .formatted(unlocked.get()));
     }
 
     /** Returns the bound RPC port, which the system chooses if the configured one is 0. */
@@ -129,6 +160,7 @@ public final class Worker implements AutoCloseable {
         chunkStore.close();
         scrubber.close();
         blockStore.close();
+        dataDirectory.close();
     }
 
     /** Releases up to 0.2.0 wrote evicted chunks to {@code chunks} in each segment's directory. */

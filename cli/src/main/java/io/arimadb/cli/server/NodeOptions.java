@@ -30,7 +30,7 @@ final class NodeOptions {
     /**
      * A started node. Closing {@code resources} stops it.
      *
-     * @param optionsCheck may block, and throws if an option conflicts with the cluster's settings
+     * @param optionsCheck may block, and throws if an option conflicts with the cluster's settings or names a lost directory
      */
     record RunningNode(
             String description, Supplier<Health> healthCheck, AutoCloseable resources, Runnable optionsCheck) {

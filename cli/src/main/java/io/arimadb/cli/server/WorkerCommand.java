@@ -87,11 +87,14 @@ public final class WorkerCommand implements Callable<Integer> {
             Worker worker = Worker.start(config);
             DiskMonitor disk = new DiskMonitor(config.dataDirectory());
             return new NodeOptions.RunningNode(
-                    description, () -> disk.findStall().map(Health::of).orElseGet(() -> checkHealth(worker)), () -> {
+                    description,
+                    () -> disk.findStall().map(Health::of).orElseGet(() -> checkHealth(worker)),
+                    () -> {
                         try (disk) {
                             worker.close();
                         }
-                    });
+                    },
+                    worker::monitorDirectories);
         });
     }
 

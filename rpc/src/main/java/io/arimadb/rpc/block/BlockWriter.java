@@ -51,6 +51,7 @@ public final class BlockWriter {
     public WrittenBlock write(EncodedBlock block, BlockTarget target) {
         BlockData data = BlockData.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(block.bytes()))
+                .setKeepsDiskReserve(target.getKeepsDiskReserve())
                 .build();
         return BlockMessages.toWrittenBlock(block, writeReplicas(target, List.of(), stub -> stub.writeBlock(data)));
     }
@@ -61,6 +62,7 @@ public final class BlockWriter {
         CopyBlockRequest request = CopyBlockRequest.newBuilder()
                 .setId(block.getId())
                 .addAllSourceWorkerIds(holderIds)
+                .setKeepsDiskReserve(target.getKeepsDiskReserve())
                 .build();
         return holderIds.size() >= target.getReplicaWorkerIdsCount()
                 ? block

@@ -6,13 +6,15 @@ import static io.arimadb.rpc.MessageFile.syncPath;
 import io.arimadb.storage.BlockId;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -54,24 +56,35 @@ final class BlockDirectory {
     }
 
     /** Creates the directory if necessary, removes unfinished writes and returns the stored blocks. */
-    List<BlockFile> recoverFiles() throws IOException {
+    Set<BlockId> recoverFiles() throws IOException {
         createDirectories(path);
-        List<BlockFile> files = new ArrayList<>();
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path, "*" + TEMPORARY_SUFFIX)) {
             for (Path entry : entries) {
-                Matcher name = BLOCK_FILE_NAME.matcher(String.valueOf(entry.getFileName()));
-                if (name.matches()) {
-                    var id = new BlockId(
-                            HexFormat.fromHexDigitsToLong(name.group(1)), HexFormat.fromHexDigits(name.group(2)));
-                    files.add(reserveFile(id, Files.size(entry)));
-                } else if (entry.toString().endsWith(TEMPORARY_SUFFIX)) {
-                    Files.delete(entry);
-                }
+                Files.delete(entry);
             }
         }
         // The previous process may have stopped between a rename and its fsync.
         syncPath(path);
-        return files;
+        return listFiles();
+    }
+
+    /** Returns the blocks that have a file now. */
+    Set<BlockId> listFiles() throws IOException {
+        Set<BlockId> ids = new HashSet<>();
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+            for (Path entry : entries) {
+                Matcher name = BLOCK_FILE_NAME.matcher(String.valueOf(entry.getFileName()));
+                if (name.matches()) {
+                    ids.add(new BlockId(
+                            HexFormat.fromHexDigitsToLong(name.group(1)), HexFormat.fromHexDigits(name.group(2))));
+                }
+            }
+        } catch (NoSuchFileException _) {
+            return Set.of();
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
+        return ids;
     }
 
     /** Adds a file to the disk usage. */
@@ -86,9 +99,8 @@ final class BlockDirectory {
         blockCount.decrementAndGet();
     }
 
-    /** Writes a block file atomically and durably. */
+    /** Writes a block file atomically and durably. A directory that was removed is not created again without its marker. */
     void writeFile(BlockId id, byte[] bytes) throws IOException {
-        createDirectories(path);
         Path temporaryPath = path.resolve(id + TEMPORARY_SUFFIX);
         try {
             try (OutputStream output = Files.newOutputStream(temporaryPath)) {
@@ -98,9 +110,13 @@ final class BlockDirectory {
             }
             syncPath(temporaryPath);
             Files.move(temporaryPath, getBlockPath(id), StandardCopyOption.ATOMIC_MOVE);
-            syncPath(path);
         } catch (IOException e) {
             Files.deleteIfExists(temporaryPath);
+            throw e;
+        }
+        try {
+            syncPath(path);
+        } catch (IOException e) {
             Files.deleteIfExists(getBlockPath(id));
             throw e;
         }
@@ -108,7 +124,7 @@ final class BlockDirectory {
 
     /** Renames a corrupt file rather than deleting it, because its intact pages could be the last copy of their rows. */
     void quarantineFile(BlockId id) throws IOException {
-        if (Files.exists(getBlockPath(id))) {
+        if (!Files.notExists(getBlockPath(id))) {
             Files.move(getBlockPath(id), path.resolve(id + QUARANTINE_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
         }
     }

@@ -53,6 +53,7 @@ final class BlockFile {
         Block block = openBlock.get();
         if (block == null) {
             block = checkId(
+                    id,
                     byteCount < MIN_MAPPED_BYTE_COUNT
                             ? Block.wrap(MemorySegment.ofArray(Files.readAllBytes(getPath())), corruptionListener)
                             : mapping.readSegment(file -> {
@@ -68,8 +69,12 @@ final class BlockFile {
 
     /** Verifies every checksum of the file that is now at the path, which an open block may no longer reflect. */
     void verify() throws IOException {
+        verifyFile(id, getPath());
+    }
+
+    static void verifyFile(BlockId id, Path path) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
-            checkId(Block.wrap(MappedFile.mapFile(getPath(), arena), _ -> {})).verifyPages();
+            checkId(id, Block.wrap(MappedFile.mapFile(path, arena), _ -> {})).verifyPages();
         }
     }
 
@@ -79,7 +84,7 @@ final class BlockFile {
         mapping.close();
     }
 
-    private Block checkId(Block block) {
+    private static Block checkId(BlockId id, Block block) {
         if (!block.getId().equals(id)) {
             throw new CorruptDataException("the file holds block " + block.getId() + ", expected " + id);
         }

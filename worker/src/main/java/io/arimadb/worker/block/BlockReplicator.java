@@ -35,13 +35,13 @@ final class BlockReplicator {
     }
 
     /** Ensures that the store has an intact copy of a block. */
-    void copyBlock(BlockId id, List<Integer> sourceWorkerIds) {
+    void copyBlock(BlockId id, List<Integer> sourceWorkerIds, boolean keepsDiskReserve) {
         synchronized (this) {
             copyToken++;
         }
         if (!store.verify(id)) {
             try (var _ = budget.reserveStep("(copies)", "copying a block", COPY_BYTES, FETCH_TIMEOUT)) {
-                store.write(fetchBlock(id, sourceWorkerIds));
+                store.write(fetchBlock(id, sourceWorkerIds), keepsDiskReserve);
             }
         }
     }

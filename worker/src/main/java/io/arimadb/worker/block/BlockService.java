@@ -73,7 +73,8 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         // The message has arrived, and its sender may be this worker, holding a reservation. So this must not wait.
         try (var _ = budget.chargeBytes(
                 "(transfers)", "receiving a block", 2L * request.getData().size())) {
-            acknowledgeAfter(observer, () -> store.write(request.getData().toByteArray()));
+            acknowledgeAfter(
+                    observer, () -> store.write(request.getData().toByteArray(), request.getKeepsDiskReserve()));
         }
     }
 
@@ -97,7 +98,9 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         acknowledgeAfter(
                 observer,
                 () -> replicator.copyBlock(
-                        BlockMessages.fromMessage(request.getId()), request.getSourceWorkerIdsList()));
+                        BlockMessages.fromMessage(request.getId()),
+                        request.getSourceWorkerIdsList(),
+                        request.getKeepsDiskReserve()));
     }
 
     @Override
@@ -140,7 +143,10 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
 
     @Override
     public void listBlocks(ListBlocksRequest request, StreamObserver<BlockIdList> observer) {
-        RpcCalls.respond(observer, replicator::listBlocks);
+        RpcCalls.respond(observer, () -> {
+            runOnDiskThread(store::refreshIndex);
+            return replicator.listBlocks();
+        });
     }
 
     @Override

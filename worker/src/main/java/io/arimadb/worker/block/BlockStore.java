@@ -1,9 +1,11 @@
 package io.arimadb.worker.block;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Striped;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.rpc.block.DiskReserve;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CorruptDataException;
 import io.arimadb.storage.block.Block;
@@ -16,8 +18,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -25,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The blocks in all segments of a worker. A copy that is found corrupt or missing is <i>lost</i>: it leaves
+ * The blocks in all segments of a worker. A copy that is found corrupt, missing or unreadable is <i>lost</i>: it leaves
  * {@link #listBlocks()}, which makes the coordinator restore it from another replica. Thread-safe.
  */
 public final class BlockStore implements AutoCloseable {
@@ -40,6 +44,10 @@ public final class BlockStore implements AutoCloseable {
     private final long maxBlockCount;
     private final long diskBudgetBytes;
     private final Map<BlockId, BlockFile> files = new ConcurrentHashMap<>();
+
+    /** Lost copies that could not be opened. They keep their names and are tried again, as the error may be transient. */
+    private final Map<BlockId, BlockDirectory> unreadableFiles = new ConcurrentHashMap<>();
+
     private final Striped<Lock> blockLocks = Striped.lock(LOCK_STRIPE_COUNT);
     private final AtomicLong lostBlockCount = new AtomicLong();
 
@@ -57,8 +65,8 @@ public final class BlockStore implements AutoCloseable {
         this.diskBudgetBytes = diskBudgetBytes == 0 ? Long.MAX_VALUE : diskBudgetBytes;
         try {
             for (BlockDirectory directory : directories) {
-                for (BlockFile file : directory.recoverFiles()) {
-                    recoverFile(file);
+                for (BlockId id : directory.recoverFiles()) {
+                    recoverFile(id, directory);
                 }
             }
         } catch (IOException e) {
@@ -69,6 +77,9 @@ public final class BlockStore implements AutoCloseable {
 
     /** Returns a block for reading. Repeated calls are cheap, and the result needs no closing. */
     public Block open(BlockId id) {
+        if (unreadableFiles.containsKey(id)) {
+            runLocked(id, "reopen", () -> reopenFile(id));
+        }
         BlockFile file = files.get(id);
         if (file == null) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "block " + id + " is not stored on this worker");
@@ -83,6 +94,7 @@ public final class BlockStore implements AutoCloseable {
             markLost(file, e);
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "the file of block " + id + " is missing", e);
         } catch (IOException e) {
+            markLost(file, e);
             throw toIoFailure("read block " + id, e);
         }
     }
@@ -100,23 +112,30 @@ public final class BlockStore implements AutoCloseable {
         try {
             file.verify();
             return true;
-        } catch (CorruptDataException | NoSuchFileException | InternalError e) {
+        } catch (ClosedByInterruptException e) {
+            throw toIoFailure("verify block " + id, e);
+        } catch (CorruptDataException | IOException | InternalError e) {
             markLost(file, e);
             return false;
-        } catch (IOException e) {
-            throw toIoFailure("verify block " + id, e);
         }
     }
 
     /** Verifies an encoded block and returns once it is durable. An intact copy with the same bytes is kept. */
     public void write(byte[] bytes) {
+        write(bytes, false);
+    }
+
+    /** As {@link #write(byte[])}. With {@code keepsReserve}, it refuses to use the {@link DiskReserve}. */
+    public void write(byte[] bytes, boolean keepsReserve) {
         Block block = Block.wrap(bytes);
         block.verifyPages();
         BlockId id = block.getId();
         runLocked(id, "write", () -> {
             if (!verify(id)) {
-                writeFile(reserveFile(id, bytes.length), bytes);
-                deleteQuarantinedFiles(id);
+                BlockFile file = reserveFile(id, bytes.length, keepsReserve);
+                writeFile(file, bytes);
+                unreadableFiles.remove(id, file.getDirectory());
+                deleteLostFiles(id);
             } else if (!Arrays.equals(open(id).toByteArray(), bytes)) {
                 throw new ArimadbException(ErrorCode.INTERNAL_ERROR, "block " + id + " exists with different contents");
             }
@@ -131,8 +150,23 @@ public final class BlockStore implements AutoCloseable {
                 Files.deleteIfExists(file.getPath());
                 unregisterFile(file);
             }
-            deleteQuarantinedFiles(id);
+            deleteLostFiles(id);
         });
+    }
+
+    /** Compares the index with the directories: marks removed files as lost, and takes back those that are readable again. */
+    public void refreshIndex() {
+        // Copied first, so that the listings include every file of the copy that still exists.
+        Set<BlockId> unlistedIds = new HashSet<>(files.keySet());
+        try {
+            for (BlockDirectory directory : directories) {
+                unlistedIds.removeAll(directory.listFiles());
+            }
+        } catch (IOException e) {
+            throw toIoFailure("list the blocks", e);
+        }
+        unlistedIds.forEach(this::verify);
+        unreadableFiles.keySet().forEach(id -> runLocked(id, "reopen", () -> reopenFile(id)));
     }
 
     public List<BlockId> listBlocks() {
@@ -174,21 +208,53 @@ public final class BlockStore implements AutoCloseable {
     }
 
     /** Deletions are not synced, so after a power loss two segments can hold the same block. */
-    private void recoverFile(BlockFile file) throws IOException {
-        if (verify(file.getId())) {
-            Files.delete(file.getPath());
-            file.getDirectory().releaseFile(file);
-        } else {
-            files.put(file.getId(), file);
+    private void recoverFile(BlockId id, BlockDirectory directory) throws IOException {
+        if (verify(id)) {
+            Files.delete(directory.getBlockPath(id));
+            return;
         }
+        try {
+            files.put(id, directory.reserveFile(id, Files.size(directory.getBlockPath(id))));
+        } catch (IOException e) {
+            unreadableFiles.put(id, directory);
+            recordLoss(directory.getBlockPath(id), e);
+        }
+    }
+
+    private void reopenFile(BlockId id) throws IOException {
+        BlockDirectory directory = unreadableFiles.get(id);
+        if (directory == null || files.containsKey(id)) {
+            return;
+        }
+        Path path = directory.getBlockPath(id);
+        try {
+            BlockFile.verifyFile(id, path);
+            files.put(id, directory.reserveFile(id, Files.size(path)));
+            reserveIndex();
+            LOGGER.info("The replica {} is readable again", path);
+        } catch (CorruptDataException | NoSuchFileException | InternalError _) {
+            directory.quarantineFile(id);
+        } catch (IOException _) {
+            return;
+        }
+        unreadableFiles.remove(id);
     }
 
     private long sumUsedBytes() {
         return directories.stream().mapToLong(BlockDirectory::getUsedBytes).sum();
     }
 
-    private synchronized BlockFile reserveFile(BlockId id, int byteCount) {
+    private synchronized BlockFile reserveFile(BlockId id, int byteCount, boolean keepsReserve) {
         long usedBytes = sumUsedBytes();
+        if (keepsReserve) {
+            long budgetBytes = getBudgetBytes();
+            if (DiskReserve.getUsableBytes(budgetBytes, usedBytes) < byteCount) {
+                throw new ArimadbException(
+                        ErrorCode.DISK_FULL,
+                        "a worker has no room for compaction: a block needs %d bytes, %d bytes of the disk budget of %d are in use, and a fifth must stay free"
+                                .formatted(byteCount, usedBytes, budgetBytes));
+            }
+        }
         if (usedBytes + byteCount > diskBudgetBytes) {
             throw new ArimadbException(
                     ErrorCode.DISK_FULL,
@@ -232,18 +298,30 @@ public final class BlockStore implements AutoCloseable {
 
     /** Does nothing if {@code file} was deleted or replaced in the meantime. */
     private void markLost(BlockFile file, Throwable cause) {
+        Throwable rootCause = Throwables.getRootCause(cause);
+        if (rootCause instanceof ClosedByInterruptException) {
+            return;
+        }
         try {
             runLocked(file.getId(), "quarantine", () -> {
                 if (unregisterFile(file)) {
-                    LOGGER.error("Lost the replica {}: {}", file.getPath(), cause.toString());
-                    lostBlockCount.incrementAndGet();
-                    Metrics.counter("arimadb.blocks.lost").increment();
-                    file.getDirectory().quarantineFile(file.getId());
+                    recordLoss(file.getPath(), cause);
+                    if (rootCause instanceof IOException) {
+                        unreadableFiles.put(file.getId(), file.getDirectory());
+                    } else {
+                        file.getDirectory().quarantineFile(file.getId());
+                    }
                 }
             });
         } catch (ArimadbException e) {
             LOGGER.warn(e.getMessage());
         }
+    }
+
+    private void recordLoss(Path path, Throwable cause) {
+        LOGGER.error("Lost the replica {}: {}", path, cause.toString());
+        lostBlockCount.incrementAndGet();
+        Metrics.counter("arimadb.blocks.lost").increment();
     }
 
     private boolean unregisterFile(BlockFile file) {
@@ -256,9 +334,18 @@ public final class BlockStore implements AutoCloseable {
         return wasRegistered;
     }
 
-    private void deleteQuarantinedFiles(BlockId id) throws IOException {
-        for (BlockDirectory directory : directories) {
-            directory.deleteQuarantinedFile(id);
+    /** A failing disk may refuse this too, which must not fail the write that has replaced the copy. */
+    private void deleteLostFiles(BlockId id) {
+        BlockDirectory unreadable = unreadableFiles.remove(id);
+        try {
+            if (unreadable != null) {
+                Files.deleteIfExists(unreadable.getBlockPath(id));
+            }
+            for (BlockDirectory directory : directories) {
+                directory.deleteQuarantinedFile(id);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete a lost copy of block {}: {}", id, e.toString());
         }
     }
 

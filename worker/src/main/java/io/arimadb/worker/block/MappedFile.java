@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
@@ -55,10 +55,10 @@ final class MappedFile implements Block.ByteSource {
         try {
             byte[] bytes = readSegment(file -> file.asSlice(offset, count).toArray(JAVA_BYTE));
             System.arraycopy(bytes, 0, target, 0, count);
-        } catch (NoSuchFileException e) {
-            throw new CorruptDataException("the file " + path + " is missing", e);
-        } catch (IOException e) {
+        } catch (ClosedByInterruptException e) {
             throw BlockStore.toIoFailure("map " + path, e);
+        } catch (IOException e) {
+            throw new CorruptDataException("cannot map " + path + ": " + e, e);
         }
     }
 

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
@@ -19,6 +21,7 @@ import io.arimadb.storage.block.Block;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockStoreTest {
     private static final BlockId ID = new BlockId(-1, 0);
@@ -171,6 +176,62 @@ class BlockStoreTest {
     }
 
     @Test
+    void refreshFindsRemovedFilesWithoutARead() throws IOException {
+        Files.delete(blockPath);
+
+        store.refreshIndex();
+
+        assertBlockLost();
+    }
+
+    @Test
+    void writeDoesNotCreateARemovedSegment() throws IOException {
+        MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+
+        assertThatThrownBy(() -> store.write(SMALL_BYTES)).isInstanceOf(ArimadbException.class);
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"open", "verify", "restart"})
+    void unreadableFileIsLostUntilItIsRewritten(String operation) throws IOException {
+        makeUnreadable();
+
+        switch (operation) {
+            case "open" -> assertFailsWith(ErrorCode.IO_ERROR, () -> store.open(ID));
+            case "verify" -> assertThat(store.verify(ID)).isFalse();
+            default -> store = openStore(0);
+        }
+
+        assertBlockLost();
+        store.write(BYTES);
+        assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+    }
+
+    @Test
+    void unreadableFileReturnsAfterATransientError() throws IOException {
+        Path original = makeUnreadable();
+        assertThat(store.verify(ID)).isFalse();
+        store.refreshIndex();
+        assertBlockLost();
+
+        Files.move(original, blockPath, StandardCopyOption.ATOMIC_MOVE);
+        store.refreshIndex();
+
+        assertThat(store.listBlocks()).containsExactly(ID);
+        assertThat(store.getUsedBytes(0)).isEqualTo(BYTES.length);
+    }
+
+    @Test
+    void compactionLeavesAFifthOfTheBudgetToOtherWrites() {
+        store = openStore(BYTES.length * 9L / 8);
+
+        assertFailsWith(ErrorCode.DISK_FULL, () -> store.write(SMALL_BYTES, true));
+        store.write(SMALL_BYTES);
+        assertThat(store.listBlocks()).containsExactly(ID, SMALL_ID);
+    }
+
+    @Test
     void scrubberFindsDamageToOpenBlocks() throws IOException {
         store.write(SMALL_BYTES);
         store.listBlocks().forEach(store::open);
@@ -245,6 +306,13 @@ class BlockStoreTest {
 
         assertFailsWith(ErrorCode.DATA_CORRUPTED, () -> readValues(block));
         assertBlockLost();
+    }
+
+    /** Replaces the block's file by a link to itself, which every system call refuses. Returns the moved file. */
+    private Path makeUnreadable() throws IOException {
+        Path original = Files.move(blockPath, directory.resolve("original"));
+        Files.createSymbolicLink(blockPath, blockPath);
+        return original;
     }
 
     private void assertBlockLost() {
