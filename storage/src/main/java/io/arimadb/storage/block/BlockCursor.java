@@ -53,6 +53,11 @@ public final class BlockCursor {
         return remainingRowCount;
     }
 
+    /** Returns the heap of the strings that were decoded since the last call. */
+    public long takeDecodedTextBytes() {
+        return reader.takeDecodedTextBytes();
+    }
+
     /** Skips up to {@code count} rows without decoding them. */
     public void skipRows(int count) {
         remainingRowCount -= Math.min(count, remainingRowCount);

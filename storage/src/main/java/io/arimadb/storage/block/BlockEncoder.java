@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Builds one block file from rows in key order, holding only their encoded form. The same rows give the same bytes. */
 public final class BlockEncoder {
@@ -34,10 +35,18 @@ public final class BlockEncoder {
     private final ImmutableLongArray.Builder pageFirstKeys = ImmutableLongArray.builder();
     private final PageCodec pageCodec = new PageCodec();
     private final ByteWriter buffer = new ByteWriter();
+    private final LongConsumer pageListener;
+    private long pagesByteCount;
     private int rowCount;
     private long lastKey;
 
     public BlockEncoder(BlockId id, List<ColumnType> columnTypes, int keyColumnIndex) {
+        this(id, columnTypes, keyColumnIndex, _ -> {});
+    }
+
+    /** {@code pageListener} receives the size of each page that is encoded, and throws to enforce a limit. */
+    public BlockEncoder(BlockId id, List<ColumnType> columnTypes, int keyColumnIndex, LongConsumer pageListener) {
+        this.pageListener = pageListener;
         this.id = id;
         this.columnTypes = List.copyOf(columnTypes);
         this.keyColumnIndex = keyColumnIndex;
@@ -135,13 +144,17 @@ public final class BlockEncoder {
     static ByteBuffer allocateFile(BlockHeader header) {
         byte[] headerBytes = header.encode();
         int fileSize = headerBytes.length + header.getPagesByteCount();
-        if (fileSize > MAX_FILE_SIZE) {
+        checkFileSize(fileSize, header.getRowCount());
+        return ByteBuffer.allocate(fileSize).put(headerBytes);
+    }
+
+    private static void checkFileSize(long byteCount, int rowCount) {
+        if (byteCount > MAX_FILE_SIZE) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "a block of %d rows needs %d bytes; the limit is %d"
-                            .formatted(header.getRowCount(), fileSize, MAX_FILE_SIZE));
+                    "a block of %d rows needs at least %d bytes; the limit is %d"
+                            .formatted(rowCount, byteCount, MAX_FILE_SIZE));
         }
-        return ByteBuffer.allocate(fileSize).put(headerBytes);
     }
 
     private PageGroup encodePages(ColumnVector column) {
@@ -153,6 +166,9 @@ public final class BlockEncoder {
             pageCodec.encode(column, firstRow, Math.min(PAGE_ROW_COUNT, column.size() - firstRow), buffer);
             Checksums.append(buffer, pageOffset);
             pageSizes[pageIndex] = buffer.size() - pageOffset;
+            pagesByteCount += pageSizes[pageIndex];
+            checkFileSize(pagesByteCount, rowCount + column.size());
+            pageListener.accept(pageSizes[pageIndex]);
         }
         return new PageGroup(buffer.toByteArray(), pageSizes);
     }

@@ -13,6 +13,7 @@ import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,19 @@ public final class BlockReader {
     /** Appends the visible rows' keys and their values in some columns to {@code output}, for {@link SliceDecoder}. */
     public void writeSlices(
             Block block, int[] columnIndexes, KeyRange range, KeyRangeSet deletedKeys, ByteWriter output) {
+        writeSlices(block, columnIndexes, range, deletedKeys, output, _ -> {});
+    }
+
+    /** Also passes the size of each slice to {@code sliceListener}, which throws to enforce a limit. */
+    public void writeSlices(
+            Block block,
+            int[] columnIndexes,
+            KeyRange range,
+            KeyRangeSet deletedKeys,
+            ByteWriter output,
+            LongConsumer sliceListener) {
         forEachPage(block, findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
+            int startOffset = output.size();
             int pageRowCount = block.getPageRowCount(pageIndex);
             output.writeByte(count - 1);
             pageCodec.slicePage(
@@ -94,6 +107,7 @@ public final class BlockReader {
                 output.writeByte(type.isFloatingPoint() ? 1 : 0);
                 pageCodec.slicePage(loadPage(block, columnIndex, pageIndex), type, pageRowCount, offset, count, output);
             }
+            sliceListener.accept(output.size() - startOffset);
         });
     }
 
@@ -110,17 +124,26 @@ public final class BlockReader {
         ColumnVector column = new ColumnVector(block.getColumnTypes().get(columnIndex));
         column.reserveLongs(column.getType().isStoredAsText() ? 0 : RowRange.countRows(rowRanges));
         ColumnVector page = new ColumnVector(column.getType());
+        // Deletions can cut a page into many ranges, which then share its strings.
+        int[] decodedPageIndex = {-1};
         forEachPage(block, rowRanges, (pageIndex, offset, count) -> {
             int pageRowCount = block.getPageRowCount(pageIndex);
             if (count == pageRowCount) {
                 pageCodec.decode(loadPage(block, columnIndex, pageIndex), pageRowCount, column);
             } else {
-                page.clear();
-                pageCodec.decode(loadPage(block, columnIndex, pageIndex), pageRowCount, page);
+                if (decodedPageIndex[0] != pageIndex) {
+                    page.clear();
+                    pageCodec.decode(loadPage(block, columnIndex, pageIndex), pageRowCount, page);
+                    decodedPageIndex[0] = pageIndex;
+                }
                 column.appendRange(page, offset, count);
             }
         });
         return column;
+    }
+
+    long takeDecodedTextBytes() {
+        return pageCodec.takeDecodedTextBytes();
     }
 
     private int countRowsBelow(Block block, long key) {

@@ -41,6 +41,10 @@ public final class SliceDecoder {
         return pairs;
     }
 
+    long takeDecodedTextBytes() {
+        return pageCodec.takeDecodedTextBytes();
+    }
+
     private void decodeKeys(ByteReader input) {
         pairs.resize(input.readUnsignedByte() + 1);
         pageCodec.decodeKeys(input, pairs.size(), pairs.getKeys());

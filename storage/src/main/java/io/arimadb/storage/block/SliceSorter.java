@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -33,12 +34,14 @@ public final class SliceSorter {
     private final List<ColumnVector> columns;
 
     private final boolean sortsValues;
+    private final int expectedRowCount;
     private int rowCount;
 
     /** Starts a sort of exactly {@code expectedRowCount} rows with keys in {@code range}. */
     public SliceSorter(
             GridSorter sorter, List<ColumnType> columnTypes, int keyColumnIndex, KeyRange range, int expectedRowCount) {
         this.sorter = sorter;
+        this.expectedRowCount = expectedRowCount;
         this.columnTypes = columnTypes;
         this.keyColumnIndex = keyColumnIndex;
         columns = IntStream.range(0, columnTypes.size())
@@ -52,14 +55,36 @@ public final class SliceSorter {
 
     /** Takes the next slice of {@code input}, and returns its row count. */
     public int addSlice(ByteReader input) {
+        if (rowCount == 0 && !sortsValues) {
+            columns.stream()
+                    .filter(column -> !column.getType().isStoredAsText())
+                    .forEach(column -> column.reserveLongs(expectedRowCount));
+        }
         KeyValueBuffer pairs = sortsValues ? decoder.decodeSlice(input) : decoder.decodeRows(input, columns, rowCount);
         sorter.addPairs(pairs);
         rowCount += pairs.size();
         return pairs.size();
     }
 
+    /** Returns the heap that the columns will take once all rows are added, without their strings. */
+    public long computeColumnBytes() {
+        return sortsValues
+                ? 0
+                : (long) Long.BYTES * columns.size() * (expectedRowCount + Math.min(expectedRowCount, BATCH_ROW_COUNT));
+    }
+
+    /** Returns the heap of the strings that were added since the last call. */
+    public long takeDecodedTextBytes() {
+        return decoder.takeDecodedTextBytes();
+    }
+
     /** {@code buffer} is scratch memory. */
     public EncodedBlock encodeBlock(BlockId id, ByteWriter buffer) {
+        return encodeBlock(id, buffer, _ -> {});
+    }
+
+    /** {@code pageListener} is that of a {@link BlockEncoder}. A key with one floating-point column does not call it. */
+    public EncodedBlock encodeBlock(BlockId id, ByteWriter buffer, LongConsumer pageListener) {
         IntToLongFunction keys;
         double[] values;
         if (sorter.fillSlots()) {
@@ -74,7 +99,7 @@ public final class SliceSorter {
             keys = index -> pairs.getKeys()[index];
             values = pairs.getValues();
         }
-        BlockEncoder encoder = new BlockEncoder(id, columnTypes, keyColumnIndex);
+        BlockEncoder encoder = new BlockEncoder(id, columnTypes, keyColumnIndex, pageListener);
         ColumnVector keyColumn = new ColumnVector(columnTypes.get(keyColumnIndex));
         for (int offset = 0; offset < rowCount; offset += BATCH_ROW_COUNT) {
             int count = Math.min(BATCH_ROW_COUNT, rowCount - offset);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyValueBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,11 +21,15 @@ public final class PageCodec {
     /** {@link #slicePage} can load this many bytes of the array that follow the page. */
     public static final int PADDING_BYTES = Long.BYTES;
 
+    /** The headers of a string and of its array. */
+    private static final int STRING_OVERHEAD_BYTES = 48;
+
     private final LongCodec longCodec = new LongCodec();
     private final DoubleCodec doubleCodec = new DoubleCodec();
     private final long[] longs = new long[PAGE_ROW_COUNT];
     private final double[] doubles = new double[PAGE_ROW_COUNT];
     private final BitSet emptyBitmap = new BitSet();
+    private long decodedTextBytes;
 
     public void encode(ColumnVector column, int offset, int count, ByteWriter output) {
         BitSet nulls = column.getNulls(offset, count);
@@ -89,6 +92,13 @@ public final class PageCodec {
                         dictionary[ByteReader.checkBounds("dictionary index", longs[index], 0, dictionary.length - 1)]);
             }
         }
+    }
+
+    /** Returns the heap of the strings that were decoded since the last call. The equal texts of a page share one. */
+    public long takeDecodedTextBytes() {
+        long byteCount = decodedTextBytes;
+        decodedTextBytes = 0;
+        return byteCount;
     }
 
     /** Decodes a page of a key column into the start of {@code keys}. */
@@ -173,11 +183,14 @@ public final class PageCodec {
         dictionary.keySet().forEach(text -> writeLengthPrefixed(text.getBytes(UTF_8), output));
     }
 
-    private static String[] readDictionary(ByteReader input, int maxSize) {
+    private String[] readDictionary(ByteReader input, int maxSize) {
         String[] dictionary = new String[input.readBoundedVarint("dictionary size", maxSize)];
-        Arrays.setAll(
-                dictionary,
-                _ -> new String(input.readBytes(input.readBoundedVarint("text length", Integer.MAX_VALUE)), UTF_8));
+        for (int index = 0; index < dictionary.length; index++) {
+            byte[] bytes = input.readBytes(input.readBoundedVarint("text length", Integer.MAX_VALUE));
+            dictionary[index] = new String(bytes, UTF_8);
+            int length = dictionary[index].length();
+            decodedTextBytes += STRING_OVERHEAD_BYTES + (length == bytes.length ? length : 2L * length);
+        }
         return dictionary;
     }
 

@@ -2,6 +2,8 @@ package io.arimadb.worker.block;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
@@ -21,6 +23,7 @@ import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Merges the visible rows of several blocks into a new block. The sources stay until the coordinator deletes them. */
@@ -30,6 +33,15 @@ final class BlockCompactor {
     private static final long HEAP_BYTES_PER_DECODED_BYTE = 6;
     /** The merged rows usually fit one block of the target size. */
     private static final long MAX_HEAP_BYTES = HEAP_BYTES_PER_DECODED_BYTE * BlockEncoder.TARGET_BYTE_SIZE;
+
+    /** A column has up to twice the capacity that it needs. */
+    private static final long HEAP_BYTES_PER_VALUE = 2 * Long.BYTES;
+
+    /** The keys and indexes of a permutation, and the sorter's copy. */
+    private static final long HEAP_BYTES_PER_SORTED_ROW = 36;
+
+    /** What a merge may add to the planned size. Interleaved rows share fewer texts in a page, without any bound. */
+    private static final long MAX_GROWTH_BYTES = 4 << 20;
 
     private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -53,24 +65,30 @@ final class BlockCompactor {
     }
 
     WrittenBlock compactBlocks(CompactBlocksRequest request) {
-        try (var reservation = budget.reserveStep("(compaction)", "a compaction", MAX_HEAP_BYTES, QUEUE_TIMEOUT)) {
-            List<Block> sources =
-                    request.getSourcesList().stream().map(this::openSource).toList();
+        MemoryBudget.Reservation reservation =
+                budget.reserveStep("(compaction)", "a compaction", MAX_HEAP_BYTES, QUEUE_TIMEOUT);
+        try (var memory = new RewriteMemory(budget, reservation)) {
+            List<Block> sources = request.getSourcesList().stream()
+                    .map(source -> openSource(source, memory))
+                    .toList();
             reservation.shrinkTo(sources.stream()
                     .mapToLong(BlockCompactor::estimateHeapBytes)
                     .sum());
-            return mergeBlocks(request, sources);
+            return mergeBlocks(request, sources, memory);
         }
     }
 
     private static long estimateHeapBytes(Block source) {
-        long fixedBytes = (long) Long.BYTES
-                * source.getRowCount()
-                * source.getColumnTypes().size();
-        return HEAP_BYTES_PER_DECODED_BYTE * Math.max(fixedBytes, source.getByteCount());
+        return HEAP_BYTES_PER_DECODED_BYTE * Math.max(computeFixedBytes(source), source.getByteCount());
     }
 
-    private WrittenBlock mergeBlocks(CompactBlocksRequest request, List<Block> sources) {
+    private static long computeFixedBytes(Block source) {
+        return (long) Long.BYTES
+                * source.getRowCount()
+                * source.getColumnTypes().size();
+    }
+
+    private WrittenBlock mergeBlocks(CompactBlocksRequest request, List<Block> sources, RewriteMemory memory) {
         Block firstSource = sources.getFirst();
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         RowBatch.Builder rows = RowBatch.builder(firstSource.getColumnTypes());
@@ -83,23 +101,57 @@ final class BlockCompactor {
                     source.getId());
             KeyRangeSet deletedKeys = BlockMessages.getDeletedKeys(
                     source, request.getSources(index).getBlock(), tombstones);
-            executor.call(QUEUE_KEY, Executors.callable(() -> appendVisibleRows(source, deletedKeys, rows)));
+            executor.call(QUEUE_KEY, Executors.callable(() -> appendVisibleRows(source, deletedKeys, rows, memory)));
         }
         if (rows.getRowCount() == 0) {
             return WrittenBlock.newBuilder().setId(request.getTarget().getId()).build();
         }
         BlockId id = BlockMessages.fromMessage(request.getTarget().getId());
-        EncodedBlock block =
-                executor.call(QUEUE_KEY, () -> BlockEncoder.encode(id, rows.build(), firstSource.getKeyColumnIndex()));
-        return writer.write(block, request.getTarget());
+        EncodedBlock block = executor.call(QUEUE_KEY, () -> encodeBlock(id, rows.build(), sources, memory));
+        // On a disk that is nearly full, dropping deleted rows and the headers of tiny blocks is what frees space.
+        boolean freesSpace = sources.size() == 1
+                || 2L * block.bytes().length
+                        <= sources.stream().mapToLong(Block::getByteCount).sum();
+        return writer.write(
+                block,
+                request.getTarget().toBuilder().setKeepsDiskReserve(!freesSpace).build());
     }
 
-    private Block openSource(CompactionSource source) {
+    private static EncodedBlock encodeBlock(BlockId id, RowBatch rows, List<Block> sources, RewriteMemory memory) {
+        if (sources.size() > 1) {
+            memory.addBytes(
+                    rows.getRowCount() * (HEAP_BYTES_PER_SORTED_ROW + (long) Long.BYTES * rows.getColumnCount()));
+        }
+        long maxBytes = MAX_GROWTH_BYTES
+                + sources.stream()
+                        .mapToLong(source -> computeFixedBytes(source) + 2L * source.getByteCount())
+                        .sum();
+        AtomicLong encodedBytes = new AtomicLong();
+        int keyColumnIndex = sources.getFirst().getKeyColumnIndex();
+        BlockEncoder encoder = new BlockEncoder(id, rows.getColumnTypes(), keyColumnIndex, pageBytes -> {
+            if (encodedBytes.addAndGet(pageBytes) > maxBytes) {
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "merging %d blocks would enlarge them beyond %d bytes".formatted(sources.size(), maxBytes));
+            }
+            memory.addBytes(RewriteMemory.BYTES_PER_ENCODED_BYTE * pageBytes);
+        });
+        encoder.appendSortedRows(rows.sortByKey(keyColumnIndex));
+        return encoder.finish();
+    }
+
+    private Block openSource(CompactionSource source, RewriteMemory memory) {
         BlockId id = BlockMessages.getBlockId(source.getBlock());
-        return store.verify(id) ? store.open(id) : Block.wrap(replicator.fetchBlock(id, source.getWorkerIdsList()));
+        if (store.verify(id)) {
+            return store.open(id);
+        }
+        byte[] bytes = replicator.fetchBlock(id, source.getWorkerIdsList());
+        memory.addBytes(bytes.length);
+        return Block.wrap(bytes);
     }
 
-    private static void appendVisibleRows(Block block, KeyRangeSet deletedKeys, RowBatch.Builder rows) {
+    private static void appendVisibleRows(
+            Block block, KeyRangeSet deletedKeys, RowBatch.Builder rows, RewriteMemory memory) {
         List<Integer> columnIndexes =
                 IntStream.range(0, block.getColumnTypes().size()).boxed().toList();
         BlockCursor cursor = new BlockCursor(block, columnIndexes, KeyRange.ALL, deletedKeys, false);
@@ -107,8 +159,10 @@ final class BlockCompactor {
                 rows.getRowCount() + cursor.getRemainingRowCount() <= BlockEncoder.MAX_ROW_COUNT,
                 "the sources have more than %s visible rows",
                 BlockEncoder.MAX_ROW_COUNT);
+        memory.addBytes(HEAP_BYTES_PER_VALUE * cursor.getRemainingRowCount() * columnIndexes.size());
         while (cursor.getRemainingRowCount() > 0) {
             RowBatch batch = cursor.readBatch(Integer.MAX_VALUE);
+            memory.addBytes(cursor.takeDecodedTextBytes());
             rows.appendRows(batch, 0, batch.getRowCount());
         }
     }

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
@@ -20,27 +21,35 @@ import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.worker.block.RewriteMemory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** The sending side of a redistribution: counts and reads key ranges of this worker's blocks. */
 final class BlockSliceReader {
-    /** The limit of a message. Only a request that a relay has combined is expected to reach it. */
+    /** The limit of a message. A request that a relay has combined can reach it, and so can rows with long texts. */
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+    /** The growing buffer, and the response. */
+    private static final int HEAP_BYTES_PER_SLICE_BYTE = 3;
 
     private final Function<BlockId, Block> blockOpener;
     private final FairExecutor executor;
+    private final MemoryBudget budget;
 
-    BlockSliceReader(Function<BlockId, Block> blockOpener, FairExecutor executor) {
+    BlockSliceReader(Function<BlockId, Block> blockOpener, FairExecutor executor, MemoryBudget budget) {
+        this.budget = budget;
         this.blockOpener = blockOpener;
         this.executor = executor;
     }
@@ -68,11 +77,16 @@ final class BlockSliceReader {
 
     /** Has a queue of its own, so that the peers do not wait for this worker's sorts. */
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
-        return executor.call(request.getQueueKey() + ":(sending)", () -> sliceBlocks(request, lease));
+        return executor.call(request.getQueueKey() + ":(sending)", () -> {
+            try (var memory = new RewriteMemory(budget, budget.openReservation("(sent texts)", "sending rows"))) {
+                return sliceBlocks(request, lease, memory);
+            }
+        });
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
-    private FetchRowsResponse sliceBlocks(FetchRowsRequest request, BufferLease lease) throws IOException {
+    private FetchRowsResponse sliceBlocks(FetchRowsRequest request, BufferLease lease, RewriteMemory memory)
+            throws IOException {
         List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
         List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new)
                 .limit(ranges.size())
@@ -87,21 +101,24 @@ final class BlockSliceReader {
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
             prefetchPages(block, keys, columnIndexes);
+            // The caller has limited the size of other columns by their row count.
+            boolean hasText = Arrays.stream(columnIndexes)
+                    .anyMatch(index -> block.getColumnTypes().get(index).isStoredAsText());
+            LongConsumer sliceListener = byteCount -> {
+                checkResponseSize(output.size(), ranges.size());
+                if (hasText) {
+                    memory.addBytes(HEAP_BYTES_PER_SLICE_BYTE * byteCount);
+                }
+            };
             for (int i = 0; i < ranges.size(); i++) {
                 int offset = output.size();
-                scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output);
+                scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output, sliceListener);
                 if (output.size() > offset) {
                     slicesByRange
                             .get(i)
                             .add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
                     byteCounts[i] += output.size() - offset;
                 }
-            }
-            if (output.size() > MAX_RESPONSE_BYTES) {
-                throw new ArimadbException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "the rows of %d ranges exceed the limit of %d bytes for one response"
-                                .formatted(ranges.size(), MAX_RESPONSE_BYTES));
             }
         }
         FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
@@ -110,6 +127,15 @@ final class BlockSliceReader {
             response.addEncodedRows(lease.readBytes(slices, byteCounts[i]));
         }
         return response.build();
+    }
+
+    private static void checkResponseSize(int byteCount, int rangeCount) {
+        if (byteCount > MAX_RESPONSE_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rows of %d ranges exceed the limit of %d bytes for one response"
+                            .formatted(rangeCount, MAX_RESPONSE_BYTES));
+        }
     }
 
     private static void prefetchPages(Block block, KeyRangeSet keys, int... columnIndexes) {

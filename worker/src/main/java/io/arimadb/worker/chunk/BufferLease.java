@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Holds rows in transit in the buffers of a pool. A lease that is never released is collected as usual. Thread-safe. */
 final class BufferLease {
     private final BufferPool pool;
+    private final LongConsumer sizeListener;
     private final List<byte[]> buffers = new ArrayList<>();
 
     interface Filler {
@@ -20,7 +22,8 @@ final class BufferLease {
         void fillBuffer(byte[] buffer) throws IOException;
     }
 
-    BufferLease(BufferPool pool) {
+    BufferLease(BufferPool pool, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
         this.pool = pool;
     }
 
@@ -31,6 +34,7 @@ final class BufferLease {
 
     /** As {@link #readBytes}, for the bytes that {@code filler} supplies. */
     ByteString fillBuffers(Filler filler, int byteCount) throws IOException {
+        sizeListener.accept(byteCount);
         List<ByteString> pieces = new ArrayList<>();
         for (int offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
             int length = Math.min(BUFFER_BYTES, byteCount - offset);

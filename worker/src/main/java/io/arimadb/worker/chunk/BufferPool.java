@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Reuses the buffers of rows in transit. Newly allocated ones would live long enough for the garbage collector to copy
@@ -36,7 +37,12 @@ final class BufferPool {
     }
 
     BufferLease openLease() {
-        return new BufferLease(this);
+        return openLease(_ -> {});
+    }
+
+    /** {@code sizeListener} receives the size of the rows before they are stored, and throws to refuse them. */
+    BufferLease openLease(LongConsumer sizeListener) {
+        return new BufferLease(this, sizeListener);
     }
 
     synchronized byte[] takeBuffer() {

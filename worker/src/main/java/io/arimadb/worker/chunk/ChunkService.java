@@ -89,7 +89,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.executor = executor;
         this.peers = new ChunkClient(directory);
         this.blockWriter = new BlockWriter(directory);
-        this.sliceReader = new BlockSliceReader(blockOpener, executor);
+        this.sliceReader = new BlockSliceReader(blockOpener, executor, budget);
         this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
         this.bulk = bulkConfig == null ? null : new BulkRows(bulkConfig, peers, sliceReader, buffers, budget);
         RowFetcher fetcher = new RowFetcher(peers, bulk);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.proto.BlockSource;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -69,17 +71,28 @@ record RangeExchange(
      */
     <T> List<T> processRanges(
             FetchRowsRequest template, List<BlockSource> sources, int workerId, Function<Slices, T> consumer) {
+        return processRanges(template, sources, workerId, _ -> {}, consumer);
+    }
+
+    /** Also passes the size of all rows that arrive to {@code sizeListener}, which throws to refuse them. */
+    <T> List<T> processRanges(
+            FetchRowsRequest template,
+            List<BlockSource> sources,
+            int workerId,
+            LongConsumer sizeListener,
+            Function<Slices, T> consumer) {
         Map<Boolean, List<BlockSource>> sourcesByLocality =
                 sources.stream().collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == workerId));
         List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
         try {
-            return fetchAndConsume(template, localSources, sourcesByLocality.getOrDefault(false, List.of()), consumer);
+            return fetchAndConsume(
+                    template, localSources, sourcesByLocality.getOrDefault(false, List.of()), sizeListener, consumer);
         } catch (ArimadbException e) {
-            if (!e.isRetryable() || localSources.isEmpty()) {
+            if (!e.isRetryable() || e.getCode() == ErrorCode.OUT_OF_MEMORY || localSources.isEmpty()) {
                 throw e;
             }
             // A local block may be corrupt or missing, and a fetch falls back on its other replicas.
-            return fetchAndConsume(template, List.of(), sources, consumer);
+            return fetchAndConsume(template, List.of(), sources, sizeListener, consumer);
         }
     }
 
@@ -87,8 +100,9 @@ record RangeExchange(
             FetchRowsRequest template,
             List<BlockSource> localSources,
             List<BlockSource> remoteSources,
+            LongConsumer sizeListener,
             Function<Slices, T> consumer) {
-        BufferLease lease = buffers.openLease();
+        BufferLease lease = buffers.openLease(sizeListener);
         List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
         int remoteCount = responses.size();
         for (BlockSource source : localSources) {

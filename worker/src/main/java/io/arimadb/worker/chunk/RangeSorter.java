@@ -2,22 +2,27 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
 import io.arimadb.storage.block.SliceConcatenator;
 import io.arimadb.storage.block.SliceSorter;
 import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.worker.block.RewriteMemory;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +34,32 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
     /** The sort of a short series uses gRPC, so that it does not queue behind a long one. */
     private static final int MIN_BULK_ROW_COUNT = 1 << 18;
 
+    /** Short slices are larger than the pages that they become. */
+    private static final long MAX_RANGE_SLICE_BYTES = 2L * BlockEncoder.MAX_FILE_SIZE;
+
+    /** Sorts the ranges together, or one at a time if together they need more memory than the estimate allowed for. */
     SortRangesResponse sortRanges(SortRangesRequest request) {
+        try {
+            return sortBatch(request, 0);
+        } catch (ArimadbException e) {
+            boolean canSplit = e.getCode() == ErrorCode.LIMIT_EXCEEDED && request.getRangesCount() > 1;
+            if (!canSplit && e.getCode() != ErrorCode.OUT_OF_MEMORY) {
+                throw e;
+            }
+        }
+        SortRangesResponse.Builder response = SortRangesResponse.newBuilder();
+        for (SortRangesRequest.Range range : request.getRangesList()) {
+            SortRangesResponse part = sortBatch(
+                    request.toBuilder().clearRanges().addRanges(range).build(),
+                    exchange.budget().getMaxStepBytes());
+            response.addAllBlocks(part.getBlocksList())
+                    .setFetchedByteCount(response.getFetchedByteCount() + part.getFetchedByteCount());
+        }
+        return response.build();
+    }
+
+    /** Stores no block unless all of them fit in memory. */
+    private SortRangesResponse sortBatch(SortRangesRequest request, long minReservedBytes) {
         List<ColumnType> types = request.getColumnTypeCodesList().stream()
                 .map(ColumnType::fromCode)
                 .toList();
@@ -51,30 +81,62 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
         IntSummaryStatistics rowCounts =
                 ranges.stream().mapToInt(SortRangesRequest.Range::getRowCount).summaryStatistics();
         // Every range as slices and as a block, and one at a time as columns.
-        long byteCount = request.getRowBytes() * (rowCounts.getSum() + 2L * rowCounts.getMax())
-                + ChunkBuilder.BYTES_PER_SORTED_ROW * rowCounts.getMax();
+        long sorterBytes = ChunkBuilder.BYTES_PER_SORTED_ROW * rowCounts.getMax();
+        long byteCount = request.getRowBytes() * (rowCounts.getSum() + 2L * rowCounts.getMax()) + sorterBytes;
         SortRangesResponse.Builder response = SortRangesResponse.newBuilder();
-        try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
+        RewriteMemory memory = new RewriteMemory(
+                exchange.budget(), exchange.reserveMemory(template, Math.max(byteCount, minReservedBytes)));
+        try (memory) {
+            memory.addBytes(sorterBytes);
             List<Map.Entry<EncodedBlock, Long>> results = exchange.processRanges(
                     template,
                     request.getSourcesList(),
                     request.getWorkerId(),
+                    memory::addBytes,
                     slices -> Map.entry(
-                            sortRange(ranges.get(slices.rangeIndex()), slices, types, request.getKeyColumnIndex()),
+                            sortRange(
+                                    ranges.get(slices.rangeIndex()),
+                                    slices,
+                                    types,
+                                    request.getKeyColumnIndex(),
+                                    memory),
                             slices.remoteByteCount()));
             for (Map.Entry<EncodedBlock, Long> result : results) {
                 blockSink.accept(result.getKey().bytes());
                 response.addBlocks(BlockMessages.toWrittenBlock(result.getKey(), List.of(request.getWorkerId())))
                         .setFetchedByteCount(response.getFetchedByteCount() + result.getValue());
             }
+        } catch (ArimadbException e) {
+            throw memory.findRefusal().orElse(e);
         }
         return response.build();
     }
 
+    /** Leaves the size of the result counted in {@code memory}. */
     private static EncodedBlock sortRange(
-            SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
-        return concatenateSlices(range, slices, types, keyColumnIndex)
-                .orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex));
+            SortRangesRequest.Range range,
+            RangeExchange.Slices slices,
+            List<ColumnType> types,
+            int keyColumnIndex,
+            RewriteMemory memory) {
+        AtomicLong addedBytes = new AtomicLong();
+        LongConsumer counter = byteCount -> {
+            addedBytes.addAndGet(byteCount);
+            memory.addBytes(byteCount);
+        };
+        long sliceBytes = slices.parts().stream().mapToLong(ByteString::size).sum();
+        if (sliceBytes > MAX_RANGE_SLICE_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a range of %d rows has %d bytes; the limit for sorting is %d"
+                            .formatted(range.getRowCount(), sliceBytes, MAX_RANGE_SLICE_BYTES));
+        }
+        // A contiguous copy of the slices, and a block of their size.
+        counter.accept(2 * sliceBytes);
+        EncodedBlock block = concatenateSlices(range, slices, types, keyColumnIndex)
+                .orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex, counter));
+        memory.removeBytes(addedBytes.get() - block.bytes().length);
+        return block;
     }
 
     private static Optional<EncodedBlock> concatenateSlices(
@@ -95,7 +157,11 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
     }
 
     private static EncodedBlock sortSlices(
-            SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
+            SortRangesRequest.Range range,
+            RangeExchange.Slices slices,
+            List<ColumnType> types,
+            int keyColumnIndex,
+            LongConsumer counter) {
         Scratch scratch = Scratch.acquire();
         SliceSorter sorter = new SliceSorter(
                 scratch.sorter(),
@@ -103,7 +169,18 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                 keyColumnIndex,
                 BlockMessages.fromMessage(range.getKeys()),
                 range.getRowCount());
-        slices.decodeParts(scratch.output(), range.getRowCount(), sorter::addSlice);
-        return sorter.encodeBlock(BlockMessages.fromMessage(range.getBlockId()), scratch.output());
+        counter.accept(sorter.computeColumnBytes());
+        slices.decodeParts(scratch.output(), range.getRowCount(), input -> {
+            int rowCount = sorter.addSlice(input);
+            long textBytes = sorter.takeDecodedTextBytes();
+            if (textBytes > 0) {
+                counter.accept(textBytes);
+            }
+            return rowCount;
+        });
+        return sorter.encodeBlock(
+                BlockMessages.fromMessage(range.getBlockId()),
+                scratch.output(),
+                pageBytes -> counter.accept(RewriteMemory.BYTES_PER_ENCODED_BYTE * pageBytes));
     }
 }
