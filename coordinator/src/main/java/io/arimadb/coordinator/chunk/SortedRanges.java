@@ -2,6 +2,7 @@ package io.arimadb.coordinator.chunk;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -9,6 +10,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.RetryPolicy;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,12 +55,14 @@ public final class SortedRanges {
      *
      * @param blocks at least one; each has all rows that {@code base} has in its range
      * @param emptyRanges ranges in which {@code base} has no row
+     * @param isIntact whether the one worker of an uncommitted block certainly still has it
      * @param unclaimedBytes the bytes of the exchange, until a search reports them as its own
      */
     public record Sort(
             TableSnapshot base,
             Map<KeyRange, WrittenBlock> blocks,
             List<KeyRange> emptyRanges,
+            Predicate<WrittenBlock> isIntact,
             AtomicLong unclaimedBytes) {
         public long getTransactionId() {
             return blocks.values().iterator().next().getId().getTransactionId();
@@ -177,6 +182,15 @@ public final class SortedRanges {
             return BlockLayout.of(snapshot, state);
         }
         boolean isOpen = state.isTransactionOpen(sort.getTransactionId());
+        // A later compaction copies a block's rows to a later commit order, which the tombstones below would not hide.
+        Set<BlockId> currentIds = state.findTable(snapshot.name())
+                .<Set<BlockId>>map(table -> table.blocksById().keySet())
+                .orElse(Set.of());
+        Map<KeyRange, WrittenBlock> usableBlocks = Maps.filterValues(
+                sort.blocks,
+                block -> isOpen
+                        ? sort.isIntact.test(block)
+                        : currentIds.contains(BlockMessages.fromMessage(block.getId())));
         // An open compaction keeps every tombstone, and so does each earlier block that it overlaps.
         boolean hasLaterWrites = snapshot.version() > sort.base.version()
                 && (isOpen
@@ -191,7 +205,7 @@ public final class SortedRanges {
         Predicate<Integer> isResponsive = cluster.getWorkers()::isPreferred;
         List<KeyRange> replaced = new ArrayList<>(sort.emptyRanges);
         replaced.removeIf(skippedKeys::overlaps);
-        sort.blocks.forEach((range, block) -> {
+        usableBlocks.forEach((range, block) -> {
             BlockEntry entry = CatalogMessages.toBlockEntry(block, order);
             List<Integer> workerIds = isOpen ? block.getReplicaWorkerIdsList() : state.getReplicas(entry.id());
             if (!skippedKeys.overlaps(range) && workerIds.stream().anyMatch(isResponsive)) {

@@ -8,22 +8,11 @@ import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.chunk.BlockLayout;
-import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.CountedInterval;
-import io.arimadb.rpc.chunk.ChunkMessages;
-import io.arimadb.rpc.proto.BlockRun;
-import io.arimadb.rpc.proto.BlockSource;
-import io.arimadb.rpc.proto.CountKeysRequest;
-import io.arimadb.rpc.proto.CountKeysResponse;
-import io.arimadb.rpc.proto.KeyGrid;
-import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstones;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,13 +28,6 @@ public final class PlanCache {
     private static final int BYTES_PER_INTERVAL = 64;
     /** An entry of the change log with its tree node; also a bound for a column or a grant. */
     private static final int BYTES_PER_TABLE_ELEMENT = 160;
-
-    private static final Duration MINIMUM_HEDGE_DELAY = Duration.ofMillis(400);
-    private static final Duration HEDGE_DELAY_PER_PAGE = Duration.ofNanos(80_000);
-    private static final int PAGES_PER_BLOCK = 1024;
-
-    /** The last replica that is tried may be stalled. After its timeout, a retry finds those that have returned. */
-    private static final Duration TIMEOUT_PER_HEDGE_SECOND = Duration.ofSeconds(30);
 
     private final ChunkCluster cluster;
     private final LoadingCache<Key, Entry> entries;
@@ -84,7 +66,7 @@ public final class PlanCache {
                                 chunkRows,
                                 keyExtent.get(),
                                 storedRowCount,
-                                grids -> countKeys(snapshot, queueKey, grids))
+                                new KeyCounter(cluster, snapshot, queueKey)::countKeys)
                         .updatePlan(entry.plan, changedKeys);
             }
             TableSnapshot previous = entry.snapshot;
@@ -100,6 +82,15 @@ public final class PlanCache {
         }
     }
 
+    public void removeTablePlans(long tableId) {
+        removePlans(key -> key.tableId == tableId);
+    }
+
+    /** Returns the memory of all plans to the budget. */
+    public void close() {
+        removePlans(_ -> true);
+    }
+
     /** Evicts the plans of the tables that no longer exist. */
     public void removeDroppedTables() {
         Set<Long> tableIds = cluster.catalog().getLocalState().getTables().stream()
@@ -113,56 +104,6 @@ public final class PlanCache {
         entries.cleanUp();
         reservation.forceResize(
                 entries.policy().eviction().orElseThrow().weightedSize().orElseThrow());
-    }
-
-    private long[] countKeys(TableSnapshot snapshot, String queueKey, List<KeyGrid> grids) {
-        List<KeyRange> intervals = ChunkMessages.listIntervals(grids);
-        long[] rowCounts = new long[intervals.size()];
-        List<BlockId> countedIds = new ArrayList<>();
-        // The manifest has the count of a clustered block without later deletions.
-        for (BlockEntry block : snapshot.getBlocks()) {
-            int index = KeyRange.findStartIndex(intervals, block.keyRange());
-            if (index < intervals.size()
-                    && intervals.get(index).encloses(block.keyRange())
-                    && !snapshot.tombstones().deletesAny(block.keyRange(), block.commitOrder())) {
-                rowCounts[index] += block.rowCount();
-                countedIds.add(block.id());
-            }
-        }
-        TableSnapshot uncounted =
-                snapshot.withManifest(snapshot.blocksById().minusAll(countedIds), snapshot.tombstones());
-        List<BlockSources.Selection> selections = new BlockSources(
-                        cluster,
-                        BlockLayout.of(uncounted, cluster.catalog().getLocalState()),
-                        new KeyRangeSet(intervals),
-                        cluster.getWorkers())
-                .splitBetweenReplicas();
-        List<CountKeysResponse> responses = cluster.getScheduler().mapConcurrently(selections, selection -> {
-            BlockSource source = selection.sources().getFirst();
-            CountKeysRequest request = CountKeysRequest.newBuilder()
-                    .setQueueKey(queueKey)
-                    .addAllGrids(grids)
-                    .addAllBlocks(source.getBlocksList())
-                    .setTombstones(selection.tombstones())
-                    .build();
-            long pageCount = Math.min(intervals.size(), PAGES_PER_BLOCK)
-                    * source.getBlocksList().stream()
-                            .mapToLong(BlockRun::getSequencesCount)
-                            .sum();
-            Duration hedgeDelay = MINIMUM_HEDGE_DELAY.plus(HEDGE_DELAY_PER_PAGE.multipliedBy(pageCount));
-            Duration timeout = TIMEOUT_PER_HEDGE_SECOND.multipliedBy(1 + hedgeDelay.toSeconds());
-            return cluster.client()
-                    .callAny(
-                            source.getWorkerIdsList(),
-                            hedgeDelay,
-                            stub -> stub.withDeadlineAfter(timeout).countKeys(request));
-        });
-        for (CountKeysResponse response : responses) {
-            for (int i = 0; i < rowCounts.length; i++) {
-                rowCounts[i] += response.getRowCounts(i);
-            }
-        }
-        return rowCounts;
     }
 
     private record Key(long tableId, int chunkRows) {}

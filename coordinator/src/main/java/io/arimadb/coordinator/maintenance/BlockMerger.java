@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -22,7 +24,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,29 +37,39 @@ record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockMerger.class);
     private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(30);
 
+    private record Merge(List<BlockEntry> sources, WrittenBlock result) {}
+
     /** Returns the command that commits the groups that succeed. The compaction's base is {@code table}. */
     CatalogCommand mergeGroups(long transactionId, TableSnapshot table, List<List<BlockEntry>> groups) {
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
-        List<Optional<WrittenBlock>> results = context.getScheduler()
+        AtomicReference<ArimadbException> failure =
+                new AtomicReference<>(new ArimadbException(ErrorCode.UNAVAILABLE, "no group of blocks was merged"));
+        List<Optional<Merge>> results = context.getScheduler()
                 .mapConcurrently(IntStream.range(0, groups.size()).boxed().toList(), index -> {
                     try {
-                        return Optional.of(mergeBlocks(table, groups.get(index), new BlockId(transactionId, index)));
+                        return Optional.of(mergeOrSplit(
+                                table, groups.get(index), new BlockId(transactionId, index), groups.size()));
                     } catch (ArimadbException e) {
                         LOGGER.info("Cannot merge blocks of table {} now: {}", table, e.getMessage());
+                        if (CompactionBackoff.isRefusal(e)) {
+                            failure.set(e);
+                        }
                         return Optional.empty();
                     }
                 });
         List<BlockId> removedIds = new ArrayList<>();
         List<WrittenBlock> addedBlocks = new ArrayList<>();
-        for (int index = 0; index < groups.size(); index++) {
-            Optional<WrittenBlock> merged = results.get(index).filter(isIntact);
-            if (merged.isPresent()) {
-                removedIds.addAll(Lists.transform(groups.get(index), BlockEntry::id));
-                merged.filter(block -> block.getRowCount() > 0).ifPresent(addedBlocks::add);
-            }
-        }
+        results.stream()
+                .flatMap(Optional::stream)
+                .filter(merge -> isIntact.test(merge.result))
+                .forEach(merge -> {
+                    removedIds.addAll(Lists.transform(merge.sources, BlockEntry::id));
+                    if (merge.result.getRowCount() > 0) {
+                        addedBlocks.add(merge.result);
+                    }
+                });
         if (removedIds.isEmpty() && !groups.isEmpty()) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "no group of blocks was merged");
+            throw requireNonNull(failure.get());
         }
         Metrics.counter("arimadb.blocks.compacted").increment(removedIds.size());
         return CatalogCommands.replaceBlocks(transactionId, table, removedIds, addedBlocks);
@@ -62,6 +77,45 @@ record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
 
     boolean isReadable(TableSnapshot table, BlockEntry block) {
         return !listLiveReplicas(block).isEmpty() || table.isFullyDeleted(block);
+    }
+
+    /** Halves a group that is too large for its worker. Each half takes the block id {@code sequenceStep} after the last. */
+    private Merge mergeOrSplit(TableSnapshot table, List<BlockEntry> group, BlockId id, int sequenceStep) {
+        try {
+            Merge merge = new Merge(group, mergeBlocks(table, group, id));
+            checkRowCount(table, merge);
+            return merge;
+        } catch (ArimadbException e) {
+            boolean isTooLarge = e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.OUT_OF_MEMORY;
+            if (!isTooLarge || group.size() <= MergePlanner.MIN_MERGED_BLOCK_COUNT) {
+                throw e;
+            }
+            Set<BlockEntry> smallest = group.stream()
+                    .sorted(Comparator.comparingLong(BlockEntry::byteCount))
+                    .limit(Math.max(MergePlanner.MIN_MERGED_BLOCK_COUNT, group.size() / 2))
+                    .collect(Collectors.toSet());
+            return mergeOrSplit(
+                    table,
+                    group.stream().filter(smallest::contains).toList(),
+                    new BlockId(id.transactionId(), id.sequence() + sequenceStep),
+                    sequenceStep);
+        }
+    }
+
+    /** The manifest has the exact count of each source without deletions, and an upper bound for the others. */
+    private static void checkRowCount(TableSnapshot table, Merge merge) {
+        long maxRowCount =
+                merge.sources.stream().mapToLong(BlockEntry::rowCount).sum();
+        long minRowCount = merge.sources.stream()
+                .filter(block -> !table.tombstones().deletesAny(block.keyRange(), block.commitOrder()))
+                .mapToLong(BlockEntry::rowCount)
+                .sum();
+        int rowCount = merge.result.getRowCount();
+        if (rowCount < minRowCount || rowCount > maxRowCount) {
+            throw new ArimadbException(
+                    ErrorCode.INTERNAL_ERROR,
+                    "a merged block has %d rows, expected %d to %d".formatted(rowCount, minRowCount, maxRowCount));
+        }
     }
 
     private WrittenBlock mergeBlocks(TableSnapshot table, List<BlockEntry> group, BlockId id) {

@@ -31,8 +31,9 @@ public final class Maintenance implements Catalog.LeaderService {
 
     private final MaintenanceContext context;
     private final BlockPlacement placement;
-    private final PlanCache plans;
-    private final SortedRanges sortedRanges = new SortedRanges(this::startSorting);
+    private final MemoryBudget budget;
+    private volatile PlanCache plans;
+    private volatile SortedRanges sortedRanges = new SortedRanges(this::startSorting);
     private volatile @Nullable TableCompactor compactor;
     private final Supplier<List<CoordinatorRow>> coordinators;
 
@@ -51,10 +52,11 @@ public final class Maintenance implements Catalog.LeaderService {
         });
         this.placement = placement;
         this.coordinators = coordinators;
+        this.budget = budget;
         plans = new PlanCache(context.getChunkCluster(), budget);
     }
 
-    /** Returns the plans that clustering and searches share. */
+    /** Returns the plans that the clustering and the searches of the current epoch share. */
     public PlanCache getPlans() {
         return plans;
     }
@@ -95,7 +97,15 @@ public final class Maintenance implements Catalog.LeaderService {
         return () -> {
             loops.forEach(BackgroundLoop::stop);
             started.close();
+            discardEpochState();
         };
+    }
+
+    /** Plans and sorts are found by table id and version, which a recovered catalog can give to other rows. */
+    private void discardEpochState() {
+        plans.close();
+        plans = new PlanCache(context.getChunkCluster(), budget);
+        sortedRanges = new SortedRanges(this::startSorting);
     }
 
     private ListenableFuture<?> startSorting(TableSnapshot table) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param countsTombstones whether many small deletions justify a rewrite, because clustering will not remove them
  */
 record MergePlanner(int chunkRows, int workerCount, Collection<BlockEntry> mergeableBlocks, boolean countsTombstones) {
-    private static final int MIN_MERGED_BLOCK_COUNT = 8;
+    static final int MIN_MERGED_BLOCK_COUNT = 8;
     private static final int MAX_MERGED_BLOCK_COUNT = 256;
     private static final int GROUPS_PER_WORKER = 2;
     private static final double MIN_DELETED_FRACTION = 0.25;

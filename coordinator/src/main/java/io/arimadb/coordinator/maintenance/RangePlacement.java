@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.rpc.block.DiskReserve;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayDeque;
@@ -29,9 +30,6 @@ import java.util.stream.Stream;
  * is. The others go in consecutive runs to the workers with the smallest share of the table.
  */
 record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlacement placement, TableSnapshot table) {
-    /** Clustering leaves this part of each disk budget to users' writes. */
-    private static final double MIN_FREE_DISK_FRACTION = 0.2;
-
     /** The search for workers with room drops this share of them in each step. */
     private static final int OMITTED_WORKER_DIVISOR = 16;
 
@@ -88,11 +86,15 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
      * @param position of the range among that worker's, from 0 to below 1
      */
     BlockTarget chooseTarget(BlockId id, TableRange range, int workerId, double position) {
-        return placement.chooseTarget(
-                id,
-                Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
-                (int) (position * GROUPING_COUNT),
-                Set.copyOf(Lists.transform(workers, WorkerStatus::id))::contains);
+        return placement
+                .chooseTarget(
+                        id,
+                        Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
+                        (int) (position * GROUPING_COUNT),
+                        Set.copyOf(Lists.transform(workers, WorkerStatus::id))::contains)
+                .toBuilder()
+                .setKeepsDiskReserve(true)
+                .build();
     }
 
     private Map<Integer, List<TableRange>> balanceRanges(List<TableRange> allRanges, List<TableRange> chosen) {
@@ -160,6 +162,7 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
     }
 
     static double getUsableBytes(WorkerStatus worker) {
-        return worker.getFreeDiskBytes() - MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes();
+        return (double) DiskReserve.getUsableBytes(
+                worker.getDiskBudgetBytes(), worker.getDiskBudgetBytes() - worker.getFreeDiskBytes());
     }
 }

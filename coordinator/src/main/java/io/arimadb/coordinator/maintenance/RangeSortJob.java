@@ -29,6 +29,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -65,6 +66,7 @@ final class RangeSortJob implements Job {
 
     private final LongAdder fetchedByteCount = new LongAdder();
     private @Nullable BlockSources sources;
+    private volatile @Nullable ArimadbException refusal;
     private int blockCount;
     private int finishedCount;
     private long finishedNanos;
@@ -96,6 +98,15 @@ final class RangeSortJob implements Job {
                 new TreeMap<>(Comparator.comparingLong(range -> range.keys().firstKey()));
         blocksByIndex.forEach((index, block) -> blocks.put(ranges.get(index), block));
         return blocks;
+    }
+
+    /** Returns the latest failure of a worker that lacked the memory or the disk space for its batch. */
+    Optional<ArimadbException> findRefusal() {
+        return Optional.ofNullable(refusal);
+    }
+
+    List<TableRange> getRanges() {
+        return Collections.unmodifiableList(ranges);
     }
 
     long getFetchedByteCount() {
@@ -150,6 +161,8 @@ final class RangeSortJob implements Job {
                 BlockSources current = sources;
                 queues.entrySet().stream()
                         .filter(queue -> !queue.getValue().isEmpty())
+                        // Elsewhere than planned, a moved range would only be chosen for the next move.
+                        .filter(queue -> !ranges.get(queue.getValue().getLast()).isMoved())
                         .filter(queue -> !workers.containsKey(queue.getKey())
                                 || ranges.get(queue.getValue().getLast()).isUnsorted())
                         .map(Map.Entry::getValue)
@@ -245,6 +258,9 @@ final class RangeSortJob implements Job {
 
         @Override
         public void acceptFailure(ArimadbException failure) {
+            if (CompactionBackoff.isRefusal(failure)) {
+                refusal = failure;
+            }
             sizer.endBatch(workerId, byteCount, 0);
             exclusionNanosByWorker.putIfAbsent(workerId, getNanos() + FAILURE_TOLERANCE_NANOS);
             sources = null;

@@ -8,6 +8,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SortedRanges;
+import io.arimadb.coordinator.layout.KeyCounter;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.BlockPlacement;
@@ -30,8 +31,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,6 +100,7 @@ record TableClusterer(
     CatalogCommand clusterRanges(long transactionId, TableSnapshot table, Runnable sortListener) {
         ClusteringPlanner planner = createPlanner(table)
                 .orElseThrow(() -> new ArimadbException(ErrorCode.SERIALIZATION_FAILURE, "the table has shrunk"));
+        List<KeyRange> emptyRanges = verifyEmptyRanges(table, planner);
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
         RangePlacement targets = createPlacement(table, context.listWritableWorkers())
                 .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
@@ -103,24 +108,27 @@ record TableClusterer(
         Runnable untrackAction =
                 sortedRanges.trackProgress(new SortedRanges.RunningSort(table, () -> listSharedBlocks(job)));
         Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
+        AtomicReference<@Nullable ArimadbException> refusal = new AtomicReference<>();
         try {
             context.getScheduler().runJob(job, RETRY_POLICY);
             LOGGER.info("Sorted {} ranges of table {} in {}", job.getTaskCount(), table, stopwatch);
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             LOGGER.info("Cannot sort all ranges of table {} now: {}", table, e.getMessage());
+            refusal.set(
+                    e.getCode() == ErrorCode.LIMIT_EXCEEDED
+                            ? e
+                            : job.findRefusal().orElse(null));
         } finally {
             untrackAction.run();
         }
         Metrics.counter("arimadb.clustering.fetched.bytes").increment((double) job.getFetchedByteCount());
-        List<KeyRange> emptyRanges = planner.getRanges().stream()
-                .filter(range -> range.rowCount() == 0)
-                .map(TableRange::keys)
-                .toList();
-        shareSort(table, job, emptyRanges);
+        checkRefusal(refusal.get(), job, job.getSortedBlocks().keySet());
+        shareSort(table, job, emptyRanges, isIntact);
         sortListener.run();
-        Map<TableRange, WrittenBlock> blocks = replicateBlocks(targets, job.getSortedBlocks());
+        Map<TableRange, WrittenBlock> blocks = replicateBlocks(targets, job.getSortedBlocks(), refusal::set);
         context.checkRowsExist(table);
+        checkRefusal(refusal.get(), job, blocks.keySet());
         blocks.values().removeIf(isIntact.negate());
         if (blocks.isEmpty() && job.getTaskCount() > 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no range was sorted and replicated");
@@ -138,6 +146,38 @@ record TableClusterer(
                 transactionId, table, new KeyRangeSet(replacedKeys), List.copyOf(blocks.values()));
     }
 
+    /**
+     * Returns the ranges that the plan calls empty, after counting them again. The commit deletes whatever they hold, so
+     * it must not rest on a cached count. The workers check the other ranges' counts as they sort them.
+     */
+    private List<KeyRange> verifyEmptyRanges(TableSnapshot table, ClusteringPlanner planner) {
+        List<KeyRange> ranges = planner.getRanges().stream()
+                .filter(range -> range.rowCount() == 0)
+                .map(TableRange::keys)
+                .toList();
+        long rowCount = new KeyCounter(context.getChunkCluster(), table, getQueueKey(table)).countRows(ranges);
+        if (rowCount > 0) {
+            plans.removeTablePlans(table.id());
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "ranges that the plan counts as empty have %d rows".formatted(rowCount));
+        }
+        return ranges;
+    }
+
+    /**
+     * Throws {@code refusal} if it has left nothing to commit, or has left out an unsorted range. The blocks that span that
+     * range would stay, and so the table would keep two copies of the other ranges.
+     */
+    private static void checkRefusal(@Nullable ArimadbException refusal, RangeSortJob job, Set<TableRange> finished) {
+        if (refusal != null
+                && (finished.isEmpty()
+                        || job.getRanges().stream()
+                                .anyMatch(range -> range.isUnsorted() && !finished.contains(range)))) {
+            throw refusal;
+        }
+    }
+
     /** A range that was clustered already is built as cheaply from its base block. */
     private static Map<KeyRange, WrittenBlock> listSharedBlocks(RangeSortJob job) {
         Map<KeyRange, WrittenBlock> blocks = new LinkedHashMap<>();
@@ -149,11 +189,12 @@ record TableClusterer(
         return blocks;
     }
 
-    private void shareSort(TableSnapshot table, RangeSortJob job, List<KeyRange> emptyRanges) {
+    private void shareSort(
+            TableSnapshot table, RangeSortJob job, List<KeyRange> emptyRanges, Predicate<WrittenBlock> isIntact) {
         Map<KeyRange, WrittenBlock> blocks = listSharedBlocks(job);
         if (!blocks.isEmpty()) {
-            SortedRanges.Sort sort =
-                    new SortedRanges.Sort(table, blocks, emptyRanges, new AtomicLong(job.getFetchedByteCount()));
+            SortedRanges.Sort sort = new SortedRanges.Sort(
+                    table, blocks, emptyRanges, isIntact, new AtomicLong(job.getFetchedByteCount()));
             sortedRanges.addSort(sort);
             removeWhenClosed(sort, false);
         }
@@ -184,7 +225,8 @@ record TableClusterer(
         }
     }
 
-    private Map<TableRange, WrittenBlock> replicateBlocks(RangePlacement ranges, Map<TableRange, WrittenBlock> sorted) {
+    private Map<TableRange, WrittenBlock> replicateBlocks(
+            RangePlacement ranges, Map<TableRange, WrittenBlock> sorted, Consumer<ArimadbException> refusalListener) {
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         context.getScheduler()
                 .mapConcurrently(
@@ -193,14 +235,16 @@ record TableClusterer(
                                         entry -> entry.getValue().getReplicaWorkerIds(0))
                                 .asMap()
                                 .values(),
-                        entries -> replicateWorkerBlocks(entries, ranges))
+                        entries -> replicateWorkerBlocks(entries, ranges, refusalListener))
                 .forEach(replicated::putAll);
         return replicated;
     }
 
     /** Copies one worker's blocks, one at a time, until a copy keeps failing. */
     private Map<TableRange, WrittenBlock> replicateWorkerBlocks(
-            Collection<Map.Entry<TableRange, WrittenBlock>> sorted, RangePlacement ranges) {
+            Collection<Map.Entry<TableRange, WrittenBlock>> sorted,
+            RangePlacement ranges,
+            Consumer<ArimadbException> refusalListener) {
         Map<TableRange, WrittenBlock> replicated = new LinkedHashMap<>();
         try {
             // The search that waited for the sort goes first: even paced copies take a fifth of a worker's core.
@@ -233,6 +277,9 @@ record TableClusterer(
             Blocking.checkInterrupted();
             context.checkRowsExist(ranges.table());
             LOGGER.info("Cannot replicate a sorted block of table {} now: {}", ranges.table(), e.getMessage());
+            if (CompactionBackoff.isRefusal(e)) {
+                refusalListener.accept(e);
+            }
         }
         return replicated;
     }

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TableCompactor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableCompactor.class);
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration YIELD_EXPIRY = Duration.ofSeconds(10);
 
     /** An unchanged table may need rebalancing after workers were added or repaired. */
     private static final Duration RECHECK_DELAY = Duration.ofSeconds(30);
@@ -55,11 +54,10 @@ final class TableCompactor implements AutoCloseable {
     private final TableClusterer clusterer;
     private final BlockMerger merger;
 
-    /** The ids of the tables whose last attempt of each kind failed recently. */
-    private final Set<Long> failedClusterings;
-
-    private final Set<Long> failedPlans;
-    private final Set<Long> failedMerges;
+    private final CompactionBackoff failedClusterings;
+    private final CompactionBackoff failedMoves;
+    private final CompactionBackoff failedPlans;
+    private final CompactionBackoff failedMerges;
     private final LoadTracker loads;
     /** By table id, when its clustering began to wait for searches. */
     private final Map<Long, Long> yieldStartNanos;
@@ -93,10 +91,15 @@ final class TableCompactor implements AutoCloseable {
         merger = new BlockMerger(context, clusterer.placement());
         loads = new LoadTracker(context.ticker());
 
-        yieldStartNanos = createExpiringMap();
-        failedClusterings = createExpiringSet();
-        failedPlans = createExpiringSet();
-        failedMerges = createExpiringSet();
+        yieldStartNanos = CacheBuilder.newBuilder()
+                .ticker(context.ticker())
+                .expireAfterWrite(YIELD_EXPIRY)
+                .<Long, Long>build()
+                .asMap();
+        failedClusterings = createBackoff();
+        failedMoves = createBackoff();
+        failedPlans = createBackoff();
+        failedMerges = createBackoff();
     }
 
     /** Starts compacting the tables that may need it, without waiting. Returns whether some had to be left out. */
@@ -105,7 +108,10 @@ final class TableCompactor implements AutoCloseable {
             return false;
         }
 
-        List<TableSnapshot> tables = context.catalog().getLocalState().getTables().stream()
+        CatalogState state = context.catalog().getLocalState();
+        List.of(failedClusterings, failedMoves, failedPlans, failedMerges)
+                .forEach(backoff -> backoff.removeDroppedTables(state));
+        List<TableSnapshot> tables = state.getTables().stream()
                 .filter(table -> recheckNanos.getOrDefault(table, Long.MIN_VALUE)
                                 <= context.ticker().read()
                         && !runsByTableId.containsKey(table.id()))
@@ -152,7 +158,7 @@ final class TableCompactor implements AutoCloseable {
             return false;
         }
         if (isRequested) {
-            failedPlans.remove(table.id());
+            failedPlans.resetDelay(table);
             // Counting the keys can take longer than START_TIMEOUT.
             run.clusteringStart.set(true);
         }
@@ -166,12 +172,13 @@ final class TableCompactor implements AutoCloseable {
         if (needsClustering && !isRequested && yieldsToSearches(table, planner.orElseThrow())) {
             return false;
         }
+        CompactionBackoff backoff = needsClustering ? failedClusterings : failedMoves;
         if (planner.isPresent()
-                && !failedClusterings.contains(table.id())
+                && !backoff.isDelayed(table)
                 && !clusterer.assignRanges(table, planner.get()).isEmpty()) {
             run.clusteringStart.set(true);
             return runCompaction(
-                    failedClusterings,
+                    backoff,
                     table,
                     (transactionId, base) -> clusterer.clusterRanges(transactionId, base, run::releaseSearches));
         }
@@ -184,10 +191,7 @@ final class TableCompactor implements AutoCloseable {
                 planner.map(ClusteringPlanner::getMergeableBlocks).orElse(table.getBlocks()),
                 planner.isEmpty() || needsClustering);
         if (merges.chooseGroups(table, _ -> true).isEmpty()) {
-            if (!isDeferred
-                    && !needsClustering
-                    && !failedPlans.contains(table.id())
-                    && !failedClusterings.contains(table.id())) {
+            if (!isDeferred && !needsClustering && !failedPlans.isDelayed(table) && !failedMoves.isDelayed(table)) {
                 boolean canRebalance = table.getBlocks().size()
                         >= Rebalancer.MIN_RANGES_PER_WORKER
                                 * context.listWritableWorkers().size();
@@ -269,8 +273,8 @@ final class TableCompactor implements AutoCloseable {
     }
 
     private boolean runCompaction(
-            Set<Long> failedIds, TableSnapshot table, BiFunction<Long, TableSnapshot, CatalogCommand> body) {
-        return callUnlessFailed(failedIds, table, () -> {
+            CompactionBackoff backoff, TableSnapshot table, BiFunction<Long, TableSnapshot, CatalogCommand> body) {
+        return callUnlessFailed(backoff, table, () -> {
                     context.runTransaction(
                             epoch,
                             CatalogCommands.beginCompaction(table.id()),
@@ -284,15 +288,21 @@ final class TableCompactor implements AutoCloseable {
                 .isPresent();
     }
 
-    private <T> Optional<T> callUnlessFailed(Set<Long> failedIds, TableSnapshot table, Supplier<T> step) {
+    private <T> Optional<T> callUnlessFailed(CompactionBackoff backoff, TableSnapshot table, Supplier<T> step) {
+        if (backoff.isDelayed(table)) {
+            return Optional.empty();
+        }
         try {
-            return failedIds.contains(table.id()) ? Optional.empty() : Optional.of(step.get());
+            T result = step.get();
+            backoff.resetDelay(table);
+            return Optional.of(result);
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
             LOGGER.info("Cannot compact table {} now: {}", table, e.getMessage());
             // The rows that replace those of a truncated table need not wait.
             if (e.getCode() != ErrorCode.UNDEFINED_TABLE) {
-                failedIds.add(table.id());
+                // No query needs a move, and a worker whose disk refuses writes stays a member.
+                backoff.recordFailure(table, CompactionBackoff.isRefusal(e) || backoff.equals(failedMoves));
             }
             return Optional.empty();
         }
@@ -302,15 +312,7 @@ final class TableCompactor implements AutoCloseable {
         return context.catalog().getLocalState().findTable(name).filter(table -> table.id() == id);
     }
 
-    private Set<Long> createExpiringSet() {
-        return Collections.newSetFromMap(createExpiringMap());
-    }
-
-    private <V> Map<Long, V> createExpiringMap() {
-        return CacheBuilder.newBuilder()
-                .ticker(context.ticker())
-                .expireAfterWrite(RETRY_DELAY)
-                .<Long, V>build()
-                .asMap();
+    private CompactionBackoff createBackoff() {
+        return new CompactionBackoff(context.ticker(), context.getScheduler().getRandom());
     }
 }

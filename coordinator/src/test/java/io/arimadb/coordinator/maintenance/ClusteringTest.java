@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
-import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BaseBlocks;
 import io.arimadb.coordinator.chunk.BlockLayout;
@@ -14,7 +13,6 @@ import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.table.InProcessCluster;
-import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.TombstonesMessage;
@@ -155,14 +153,17 @@ class ClusteringTest extends MaintenanceTestBase {
         insertShuffledKeys();
         TableSnapshot loaded = getTable();
         cluster.stopWorker(1);
-        // Clustering may use 0.8 * 2 - 1 times the table's size, which is 9 of its 16 ranges.
+        // Clustering may use 0.8 * 2 - 1 times the table's size. The estimate is 9 of its 16 ranges, but they grow.
         cluster.startWorker(1, 2 * loaded.sumStoredBytes());
         cluster.addWorker();
         cluster.setPaused(2, true);
 
         compactor.compactTable(loaded);
 
-        assertThat(cluster.listBlocks(1)).hasSizeBetween(8 + 8, 8 + 9);
+        long maxBytes = Math.ceilDiv(2 * loaded.sumStoredBytes() * 4, 5);
+        long bytesPerRange = (sumBlockBytes(1) - loaded.sumStoredBytes())
+                / (cluster.listBlocks(1).size() - 8);
+        assertThat(sumBlockBytes(1)).isBetween(maxBytes - bytesPerRange, maxBytes);
         assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
     }
 
@@ -279,11 +280,6 @@ class ClusteringTest extends MaintenanceTestBase {
                 .filteredOn(interval -> interval.rowCount() > 0)
                 .hasSize(16)
                 .allMatch(interval -> interval.rowCount() == CHUNK_ROWS);
-    }
-
-    private long beginCompaction() {
-        return LoggedTransactions.begin(
-                cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
     }
 
     private List<Integer> listFirstReplicas() {

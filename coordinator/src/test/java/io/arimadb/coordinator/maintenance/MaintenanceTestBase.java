@@ -12,6 +12,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -25,6 +26,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -124,6 +127,11 @@ abstract class MaintenanceTestBase {
         return getTable().blocksById().lastKey();
     }
 
+    long beginCompaction() {
+        return LoggedTransactions.begin(
+                cluster.catalog, CatalogCommands.beginCompaction(getTable().id()));
+    }
+
     void replaceDisk(int workerId) throws IOException {
         cluster.stopWorker(workerId);
         cluster.deleteDataDirectory(workerId);
@@ -143,6 +151,14 @@ abstract class MaintenanceTestBase {
                         List::of,
                         new MemoryBudget(1L << 30))
                 .getReplicationHealth();
+    }
+
+    long sumBlockBytes(int workerId) throws IOException {
+        try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(workerId))) {
+            return paths.filter(path -> path.toString().endsWith(".block"))
+                    .mapToLong(path -> path.toFile().length())
+                    .sum();
+        }
     }
 
     TableSnapshot getTable() {

@@ -1,0 +1,136 @@
+package io.arimadb.coordinator.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Strings;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Tables that are loaded meter after meter with a repeated text, which compresses far less in time order. */
+class CompactionSizeTest extends MaintenanceTestBase {
+    private static final int CHUNK_ROWS = 1024;
+    private static final long DISK_BUDGET_BYTES = 4 << 20;
+
+    @Test
+    void clusteringThatOutgrowsItsEstimateLeavesTheDiskReserveAndBacksOff() throws IOException {
+        startCluster(2, 2, CHUNK_ROWS);
+        for (int workerId = 1; workerId <= 2; workerId++) {
+            cluster.stopWorker(workerId);
+            cluster.startWorker(workerId, DISK_BUDGET_BYTES);
+        }
+        createTextTable();
+        insertMeters(64, 512, 500);
+        TableSnapshot loaded = getTable();
+
+        assertThat(compactor.compactTable(loaded)).isFalse();
+
+        assertThat(sumBlockBytes(1)).isBetween(DISK_BUDGET_BYTES / 2, DISK_BUDGET_BYTES * 4 / 5);
+        assertThat(sumBlockBytes(2)).isLessThanOrEqualTo(DISK_BUDGET_BYTES * 4 / 5);
+        assertThat(getTable().blocksById()).isEqualTo(loaded.blocksById());
+
+        cluster.stopWorker(1);
+        cluster.stopWorker(2);
+        cluster.startWorker(1);
+        cluster.startWorker(2);
+        advanceClock(CompactionBackoff.RETRY_DELAY.multipliedBy(2));
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        advanceClock(CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(2));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+    }
+
+    @Test
+    void mergeThatWouldMultiplyItsSizeIsSplit() throws IOException {
+        startCluster(1, 1);
+        createTextTable();
+        insertMeters(64, 256, 4000);
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(getTable().getBlocks()).hasSizeBetween(2, 63);
+        assertThat(getTable().sumStoredRows()).isEqualTo(64 * 256);
+        assertThat(getTable().sumStoredBytes()).isLessThan(5 << 20);
+    }
+
+    @Test
+    void refusalDelayDoublesUntilTheRowsAreReplaced() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 2);
+        CompactionBackoff backoff = new CompactionBackoff(context.ticker(), new Random(1));
+        for (int factor = 1; factor <= 8; factor *= 2) {
+            backoff.recordFailure(getTable(), true);
+            Duration delay = CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(factor);
+            advanceClock(delay.minusSeconds(1));
+            assertThat(backoff.isDelayed(getTable())).isTrue();
+            advanceClock(delay);
+            assertThat(backoff.isDelayed(getTable())).isFalse();
+        }
+
+        backoff.recordFailure(getTable(), true);
+        insertKeys(3, 4);
+        assertThat(backoff.isDelayed(getTable())).isTrue();
+        commit(transaction -> transaction.truncateTable(TABLE));
+        insertKeys(1, 2);
+        assertThat(backoff.isDelayed(getTable())).isFalse();
+    }
+
+    @Test
+    void failedMoveRewritesNothingAndIsNotRepeated() throws IOException {
+        startCluster(2, 2, CHUNK_ROWS);
+        insertKeys(0, 16 * CHUNK_ROWS - 1);
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        TableSnapshot clustered = getTable();
+        cluster.addWorker();
+        // A directory in place of each temporary file makes the writes of the next compaction fail on the new worker.
+        long transactionId = beginCompaction() + 1;
+        for (int sequence = 0; sequence < 1000; sequence++) {
+            for (String segment : List.of("segment-0", "segment-1")) {
+                Files.createDirectories(cluster.getDataDirectory(3)
+                        .resolve("%s/blocks/%s.tmp/entry".formatted(segment, new BlockId(transactionId, sequence))));
+            }
+        }
+
+        assertThat(compactor.compactTable(clustered)).isFalse();
+        assertThat(getTable().blocksById()).isEqualTo(clustered.blocksById());
+        advanceClock(CompactionBackoff.RETRY_DELAY.multipliedBy(2));
+        assertThat(compactor.compactTable(clustered)).isFalse();
+        advanceClock(CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(2));
+        assertThat(compactor.compactTable(clustered)).isTrue();
+    }
+
+    private void createTextTable() {
+        commit(transaction -> {
+            transaction.dropTable(TABLE);
+            transaction.createTable(
+                    TABLE,
+                    new TableSchema(
+                            List.of(new Column("ts", ColumnType.BIGINT), new Column("meter", ColumnType.TEXT)), 0));
+        });
+    }
+
+    /** Commits one block for each meter. */
+    private void insertMeters(int meterCount, int timeCount, int textLength) {
+        commit(transaction -> {
+            for (int meter = 0; meter < meterCount; meter++) {
+                RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.TEXT));
+                String name = Strings.padEnd("meter " + meter, textLength, 'x');
+                for (int time = 0; time < timeCount; time++) {
+                    rows.appendLong(0, time);
+                    rows.appendText(1, name);
+                    rows.endRow();
+                }
+                transaction.append(TABLE, rows.build());
+                transaction.openView().close();
+            }
+        });
+    }
+}
