@@ -1,10 +1,11 @@
 package io.arimadb.coordinator.catalog;
 
 import io.arimadb.rpc.proto.CatalogRecord;
+import java.util.concurrent.TimeUnit;
 
 /** The transition that accepts the loss of every commit after a surviving state. */
 public final class CatalogRecovery {
-    /** Clients may still hold the ids of lost searches and fits, which must not come to name other models. */
+    /** Clients may still hold the ids of lost searches and fits, which must not come to name other models. Ids also jump to the clock, since the lost history may itself have started with a recovery of this state. */
     private static final long SKIPPED_SEARCH_ID_COUNT = 1_000_000;
 
     private static final long SKIPPED_FIT_ID_COUNT = 100_000_000;
@@ -30,7 +31,11 @@ public final class CatalogRecovery {
                     .setVersion(worker.version() + logIndex - survivor.logIndex)
                     .build()));
         }
-        next.searches = next.searches.skipIds(SKIPPED_SEARCH_ID_COUNT, SKIPPED_FIT_ID_COUNT);
+        next.searches = next.searches.skipIds(
+                Math.max(
+                        SKIPPED_SEARCH_ID_COUNT,
+                        TimeUnit.MICROSECONDS.toMillis(timeMicros) - next.searches.lastSearchId()),
+                Math.max(SKIPPED_FIT_ID_COUNT, timeMicros - next.searches.lastFitId()));
         next.lastTableId += SKIPPED_TABLE_ID_COUNT;
         next.lineage = next.lineage.withRecoveryTerm(term);
         return CatalogStateMachine.applyRecord(

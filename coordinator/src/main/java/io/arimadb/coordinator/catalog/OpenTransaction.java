@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.protobuf.ByteString;
+import io.arimadb.storage.BlockId;
 import java.util.List;
 
 /**
@@ -17,6 +18,11 @@ public record OpenTransaction(
         long pinnedSinceId,
         ByteString stagedRestore,
         boolean isCompaction) {
+    /** A pin of an earlier snapshot cannot need a block whose transaction began after the pin. */
+    boolean canReadBlock(BlockId blockId) {
+        return pinnedSinceId == id || blockId.transactionId() <= id;
+    }
+
     boolean compactsTable(long tableId) {
         return isCompaction && pinnedTableIds.contains(tableId);
     }

@@ -76,6 +76,7 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
     boolean isPinned(RetiredBlock block) {
         return open.values().stream()
                 .anyMatch(transaction -> transaction.pinnedSinceId() <= block.lastTransactionId()
+                        && transaction.canReadBlock(block.id())
                         && transaction.pinnedTableIds().contains(block.tableId()));
     }
 }

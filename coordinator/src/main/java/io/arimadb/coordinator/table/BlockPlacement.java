@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * that are left over. See journal/placement.md. Thread-safe.
  */
 public final class BlockPlacement {
+    /** For compaction, which is repeated after a failure. */
     private static final int SPARE_COUNT = 4;
 
     /** A cluster of up to this many workers keeps the order of their ids. */
@@ -56,9 +57,10 @@ public final class BlockPlacement {
                         () -> new AtomicLong(scheduler.getRandom().nextInt())));
     }
 
-    /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. */
+    /** Throws {@code UNAVAILABLE} if fewer than {@code replication_factor} workers take writes. Every other live worker is a spare. */
     public BlockTarget chooseTarget(String tableName, BlockId id) {
-        return createTarget(id, List.of(), 0, _ -> true, cursors.getUnchecked(tableName)::getAndIncrement);
+        return createTarget(
+                id, List.of(), 0, _ -> true, Integer.MAX_VALUE, cursors.getUnchecked(tableName)::getAndIncrement);
     }
 
     /** As {@link #chooseTarget(String, BlockId)}, starting with those of {@code workerIds} that take writes.
@@ -72,7 +74,8 @@ public final class BlockPlacement {
     /** As {@link #chooseTarget(BlockId, List, int)}, with the workers that fail {@code hasRoom} as the last choice. */
     public BlockTarget chooseTarget(
             BlockId id, List<Integer> workerIds, int groupingIndex, Predicate<Integer> hasRoom) {
-        return createTarget(id, workerIds, groupingIndex, hasRoom, () -> id.transactionId() + id.sequence());
+        return createTarget(
+                id, workerIds, groupingIndex, hasRoom, SPARE_COUNT, () -> id.transactionId() + id.sequence());
     }
 
     /** Returns whether the worker is live, has disk space, and was not recently a straggler. */
@@ -96,7 +99,12 @@ public final class BlockPlacement {
     }
 
     private BlockTarget createTarget(
-            BlockId id, List<Integer> firstIds, int groupingIndex, Predicate<Integer> hasRoom, LongSupplier cursor) {
+            BlockId id,
+            List<Integer> firstIds,
+            int groupingIndex,
+            Predicate<Integer> hasRoom,
+            int spareCount,
+            LongSupplier cursor) {
         int replicaCount = catalog.getLocalState().getReplicationFactor();
         List<WorkerStatus> workers = listWorkersByGroup();
         long liveCount = workers.stream().filter(WorkerStatus::live).count();
@@ -123,7 +131,7 @@ public final class BlockPlacement {
                 .map(WorkerStatus::id)
                 .distinct()
                 .sorted(Comparator.comparing(hasRoom.negate()::test))
-                .limit((long) replicaCount + SPARE_COUNT)
+                .limit((long) replicaCount + spareCount)
                 .toList();
         return BlockTarget.newBuilder()
                 .setId(BlockMessages.toMessage(id))

@@ -97,6 +97,21 @@ class GarbageCollectionTest extends MaintenanceTestBase {
         }
     }
 
+    @Test
+    void readerDoesNotRetainBlocksThatAreWrittenAfterItsPin() throws IOException {
+        startCluster(1, 1);
+        BlockId visibleId = insertKeys(1, 2);
+        cluster.catalog.execute(CatalogCommands.pinTables(
+                cluster.catalog.read(), List.of(getTable().id())));
+        BlockId laterId = insertKeys(3, 4);
+        commit(transaction -> transaction.truncateTable(TABLE));
+
+        runRounds(4);
+
+        assertThat(getReplicas(laterId)).isEmpty();
+        assertThat(cluster.listBlocks(1)).contains(visibleId);
+    }
+
     private boolean isPinned(long tableId) {
         return cluster.catalog.read().getOpenTransactions().stream()
                 .anyMatch(open -> open.pinnedTableIds().contains(tableId));

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
@@ -83,6 +84,15 @@ class BlockPlacementTest {
         assertThat(IntStream.range(0, workerCount)
                         .filter(index -> !before.get(index).equals(after.get(index))))
                 .hasSizeLessThan(2);
+    }
+
+    /** A worker whose disk has failed stays live, so only an attempt shows which workers can take a block. */
+    @Test
+    void everyLiveWorkerCanReplaceAReplicaOfAWrite() {
+        BlockTarget target = createPlacement(12, id -> id != 5).chooseTarget("table", new BlockId(1, 0));
+
+        assertThat(Iterables.concat(target.getReplicaWorkerIdsList(), target.getSpareWorkerIdsList()))
+                .containsExactlyInAnyOrder(1, 2, 3, 4, 6, 7, 8, 9, 10, 11, 12);
     }
 
     private static List<Integer> listIdsByGroup(int workerCount) {

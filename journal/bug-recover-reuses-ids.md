@@ -1,0 +1,14 @@
+# A second recovery reused the ids of lost fits
+
+Case: `operator_recover_reuses_ids`. Found by a model testing the operator's tools.
+
+Recovering one copy of a catalog twice gave a lost model's `fit_id` to a model of another table.
+
+**Cause.** Every recovery skipped the same number of ids.
+
+**Fix.** Search ids also jump to the clock's milliseconds, and fit ids to its microseconds, which stay below 2^53. Ids are issued more
+slowly than that. Table ids keep the constant skip: no statement takes one, and they become 32-bit OIDs.
+
+**Cost.** Ids have 13 and 16 digits after a recovery. A clock that is set back between two recoveries can still repeat them.
+
+**Test.** `RecoveredIdsTest`.
