@@ -60,7 +60,10 @@ final class BlockTransaction implements Transaction {
     /** A commit is sent again while nearby writes conflict with it in the change log, but not in their rows. */
     private static final int MAX_COMMIT_ATTEMPT_COUNT = 20;
 
-    private record Savepoint(int statementCount, List<BufferCopy> buffers) {}
+    private record Savepoint(
+            int statementCount,
+            List<BufferCopy> buffers,
+            @Nullable ArimadbException failure) {}
 
     private record BufferCopy(TableSnapshot table, RowBatch rows) {}
 
@@ -82,6 +85,9 @@ final class BlockTransaction implements Transaction {
     private @Nullable HeldSnapshot snapshot;
     private @Nullable Long transactionId;
     private @Nullable ReplicaVerifier verifier;
+    /** Why rows that earlier statements appended are lost. Only a rollback to before those statements clears it. */
+    private @Nullable ArimadbException writeFailure;
+
     private int blockCount;
     private boolean isClosed;
 
@@ -203,6 +209,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized ReadView openView() {
+        checkUsable();
         pendingByTable.values().forEach(PendingRows::flush);
         ReadView view = createView(previewStatements());
         if (transactionId != null) {
@@ -224,6 +231,17 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void addSavepoint() {
+        List<BufferCopy> buffers = List.of();
+        try {
+            buffers = writeFailure == null ? copyBuffers() : buffers;
+        } catch (ArimadbException e) {
+            writeFailure = e;
+        }
+        savepoints.add(new Savepoint(statements.size(), buffers, writeFailure));
+    }
+
+    /** Makes statements of all appended rows except those of small buffers, and returns copies of these. */
+    private List<BufferCopy> copyBuffers() {
         List<BufferCopy> buffers = new ArrayList<>();
         for (PendingRows pending : pendingByTable.values()) {
             if (pending.buffer.getByteSize() > MAX_COPIED_BUFFER_BYTES
@@ -237,7 +255,7 @@ final class BlockTransaction implements Transaction {
                 buffers.add(new BufferCopy(pending.table, rows));
             }
         }
-        savepoints.add(new Savepoint(statements.size(), buffers));
+        return buffers;
     }
 
     /** The discarded blocks are in no statement, so they become garbage when the transaction ends. */
@@ -249,6 +267,7 @@ final class BlockTransaction implements Transaction {
         pendingByTable.clear();
         statements.subList(savepoint.statementCount(), statements.size()).clear();
         removals.truncateRemovals(savepoint.statementCount());
+        writeFailure = savepoint.failure();
         savepoint.buffers().forEach(copy -> openPendingRows(copy.table()).append(copy.rows()));
         idleTimer.start();
     }
@@ -359,6 +378,7 @@ final class BlockTransaction implements Transaction {
 
     /** Returns the committed state that a statement reads. */
     private CatalogState readSnapshot() {
+        checkUsable();
         CatalogState state = catalog.read();
         state.checkUserExists(user);
         return snapshot != null ? snapshot.state() : state;
@@ -437,7 +457,7 @@ final class BlockTransaction implements Transaction {
 
     /** Reads the catalog only at the first use of {@code privilege} on the table. */
     private PendingRows getPendingRows(String tableName, Privilege privilege) {
-        checkState(!isClosed, "the transaction has ended");
+        checkUsable();
         PendingRows pending = pendingByTable.get(tableName);
         if (pending == null || !pending.checkedPrivileges.contains(privilege)) {
             CatalogState state = previewStatements();
@@ -459,8 +479,19 @@ final class BlockTransaction implements Transaction {
         return pendingByTable.computeIfAbsent(table.name(), _ -> new PendingRows(table));
     }
 
-    private void prepareCommit() {
+    private void checkUsable() {
         checkState(!isClosed, "the transaction has ended");
+        if (writeFailure != null) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "the rows of an earlier statement could not be written, so roll back and repeat the transaction: "
+                            + writeFailure.getMessage(),
+                    writeFailure);
+        }
+    }
+
+    private void prepareCommit() {
+        checkUsable();
         pendingByTable.values().forEach(PendingRows::flush);
         if (verifier != null) {
             verifier.verifyReplicas(statements);

@@ -104,7 +104,10 @@ public interface Transaction extends AutoCloseable {
     /** Makes all later views and removals read the tables as of the first call, plus this transaction's writes. */
     void holdSnapshot();
 
-    /** Marks the writes so far. The index of a savepoint is the number of those before it. */
+    /**
+     * Marks the writes so far. The index of a savepoint is the number of those before it. It does not throw a write
+     * failure, which drivers do not expect here; every later read, write and commit throws it instead.
+     */
     void addSavepoint();
 
     /** Discards the writes and the savepoints after the savepoint at {@code index}, which remains. */

@@ -64,6 +64,27 @@ class WorkerFailureTest {
     }
 
     @Test
+    void savepointDefersAWriteFailureUntilTheLostRowsAreRolledBack() {
+        String table = createTable(cluster);
+        cluster.stopWorker(1);
+        cluster.stopWorker(2);
+        try (Transaction transaction = cluster.begin()) {
+            transaction.append(table, createRows(LongStream.of(-1), 1));
+            transaction.addSavepoint();
+            transaction.append(table, createRows(LongStream.range(0, 10_000), 1));
+            transaction.addSavepoint();
+            cluster.startWorker(1);
+            transaction.rollBackToSavepoint(1);
+            assertFailure(ErrorCode.SERIALIZATION_FAILURE, transaction::openView);
+            assertFailure(ErrorCode.SERIALIZATION_FAILURE, transaction::commit);
+
+            transaction.rollBackToSavepoint(0);
+            transaction.commit();
+        }
+        assertThat(aggregateRows(cluster, table, KeyRange.ALL).rowCount()).isEqualTo(1);
+    }
+
+    @Test
     void readFailsWhenEveryReplicaIsDown() {
         String table = createTable(cluster, createRows(LongStream.of(1), 1));
         cluster.catalog

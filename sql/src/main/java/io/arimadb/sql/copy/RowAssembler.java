@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * NOT NULL, and fills the unlisted columns with NULL. After a failure it must be discarded.
  */
 public final class RowAssembler {
+    private static final long NUMERIC_ZERO_BITS = 0xFFFF_0000_0FFF_0000L;
+
     private final TableSchema schema;
     private final ZoneId timeZone;
     private final int[] columnIndexes;
@@ -117,11 +119,12 @@ public final class RowAssembler {
 
     /**
      * A column declared {@code numeric} reads as {@code double precision}, so it accepts both binary formats. The only
-     * 8-byte numerics have no digits and start with 32 zero bits, as does no double of magnitude 2.2e-314 or more.
+     * 8-byte numerics have a digit count of 0 and a sign field whose low 12 bits are 0. Of the doubles, only some below
+     * 1.4e-309 have such bits.
      */
     private boolean isNumericFormat(int fieldIndex, ByteBuffer input, int start, int length) {
         return fieldTypes[fieldIndex] == PgType.FLOAT8
-                && (length != Double.BYTES || input.getInt(start) == 0)
+                && (length != Double.BYTES || (input.getLong(start) & NUMERIC_ZERO_BITS) == 0)
                 && getColumn(fieldIndex).declaredNumeric();
     }
 

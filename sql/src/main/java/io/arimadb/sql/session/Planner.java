@@ -25,6 +25,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         InsertCommands inserts = new InsertCommands(engine, session);
         CopyCommands copies = new CopyCommands(engine, session, channel, backend.copyExecutor(), backend.budget());
         return switch (statement) {
+            case Statement.Refused refused -> throw refused.error();
             case Statement.Query query -> planQuery(query, declaredTypes);
             case Statement.Unqualified unqualified -> planUnqualified(unqualified, declaredTypes);
             case Statement.SessionStatement command ->

@@ -16,6 +16,9 @@ public record PreparedStatement(Statement statement, Plan plan, int byteCount, S
 
     /** Returns the start of {@code sql}, unless one of its {@code statements} could contain a password. */
     public static String formatDisplayText(String sql, List<Statement> statements) {
+        if (statements.getLast() instanceof Statement.Refused) {
+            return "<refused statement>";
+        }
         return statements.stream().anyMatch(Statement.UserStatement.class::isInstance)
                 ? "<CREATE, ALTER or DROP USER>"
                 : Ascii.truncate(sql, MAX_DISPLAY_LENGTH, "");

@@ -60,6 +60,8 @@ public final class Session implements QueryContext, AutoCloseable {
     private @Nullable Savepoints savepoints;
     private @Nullable Instant transactionStartTime;
     private boolean isIsolationFixed;
+    /** The savepoint that the current statement is to add, or that of the statement that failed the block. */
+    private @Nullable String missingSavepointName;
     /** The last change since ReadyForQuery that no rollback undoes. */
     private @Nullable String committedChange;
 
@@ -108,6 +110,9 @@ public final class Session implements QueryContext, AutoCloseable {
     /** Also drops the syntax tree of the last statement, which an open transaction would otherwise keep. */
     public void releaseStatementResources() {
         committedChange = null;
+        if (status != TransactionStatus.FAILED) {
+            missingSavepointName = null;
+        }
         portals.removeIf("", Portal::isCompletedCommand);
         statementMemory.close();
         scanAdmission.releasePermit();
@@ -122,14 +127,14 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     public Plan planStatement(Statement statement, List<PgType> declaredTypes) {
-        checkNotFailed(statement);
+        startStatement(statement);
         return new Planner(backend, this, settings, channel).planStatement(statement, declaredTypes);
     }
 
     /** Runs or resumes {@code portal}; the result has at most {@code maxRowCount} rows. */
     Result executePortal(Portal portal, long maxRowCount) {
+        startStatement(portal.getStatement());
         Blocking.checkInterrupted();
-        checkNotFailed(portal.getStatement());
         // A statement that reads the catalog checks the user again, on the state that it reads.
         backend.catalog().getLocalState().checkUserExists(user);
         if (portal.getStatement().isWrite() && settings.isReadOnly()) {
@@ -191,7 +196,10 @@ public final class Session implements QueryContext, AutoCloseable {
         committedChange = description;
     }
 
-    private void checkNotFailed(Statement statement) {
+    private void startStatement(Statement statement) {
+        if (status != TransactionStatus.FAILED) {
+            missingSavepointName = statement instanceof Statement.AddSavepoint(String name) ? name : null;
+        }
         if (status == TransactionStatus.FAILED
                 && !(statement instanceof Statement.EndTransaction)
                 && !(statement instanceof Statement.RollBackToSavepoint)
@@ -221,8 +229,16 @@ public final class Session implements QueryContext, AutoCloseable {
                     "there is no transaction in progress");
         }
         boolean shouldCommit = commit && status != TransactionStatus.FAILED;
+        String failedSavepointName = missingSavepointName;
         status = TransactionStatus.IDLE;
         endTransaction(shouldCommit);
+        // A driver can hide the failure of its own savepoint, and take the tag ROLLBACK for a successful commit.
+        if (commit && failedSavepointName != null) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "the transaction was rolled back, because savepoint \"%s\" could not be created"
+                            .formatted(failedSavepointName));
+        }
         return shouldCommit;
     }
 
@@ -233,6 +249,7 @@ public final class Session implements QueryContext, AutoCloseable {
                         name,
                         List.of(portals.createRestoreAction(), settings.createRestoreAction()),
                         () -> settings.setValue(Setting.TRANSACTION_READ_ONLY, readOnly, /* local= */ true));
+        missingSavepointName = null;
     }
 
     void releaseSavepoint(String name) {
@@ -240,7 +257,14 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     void rollBackToSavepoint(String name) {
+        if (name.equals(missingSavepointName)) {
+            // An earlier savepoint of that name would undo statements that the client takes for complete.
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_SAVEPOINT,
+                    "savepoint \"%s\" could not be created; roll back the transaction".formatted(name));
+        }
         getSavepoints().rollBackToSavepoint(name);
+        missingSavepointName = null;
         status = TransactionStatus.IN_BLOCK;
     }
 

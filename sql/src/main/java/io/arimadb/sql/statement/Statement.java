@@ -1,5 +1,6 @@
 package io.arimadb.sql.statement;
 
+import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.sql.copy.CopyOptions;
 import io.arimadb.storage.TableSchema;
@@ -47,6 +48,9 @@ public sealed interface Statement {
         @Nullable
         String computedQuery();
     }
+
+    /** A statement that the parser has refused. It fails when its turn in the query string comes. */
+    record Refused(ArimadbException error) implements Statement {}
 
     /** SELECT, WITH, VALUES or TABLE, which the query engine parses. */
     record Query(String sql) implements Statement {}

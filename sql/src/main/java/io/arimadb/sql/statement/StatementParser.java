@@ -1,6 +1,7 @@
 package io.arimadb.sql.statement;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.token.Token;
@@ -44,11 +45,30 @@ public final class StatementParser {
         while (!script.isAtEnd()) {
             TokenCursor cursor = script.readUntil(token -> token.isSymbol(";"));
             script.checkSyntax(script.acceptSymbol(";") || script.isAtEnd());
-            if (!cursor.isAtEnd()) {
-                statements.add(parseStatement(cursor));
+            if (!cursor.isAtEnd() && !(Iterables.getLast(statements, null) instanceof Statement.Refused)) {
+                try {
+                    statements.add(parseStatement(cursor));
+                } catch (ArimadbException e) {
+                    statements.add(deferError(e, statements));
+                }
             }
         }
         return statements.isEmpty() ? List.of(Statement.NoOperation.EMPTY) : statements;
+    }
+
+    /**
+     * As in PostgreSQL, only a syntax error keeps the earlier statements from running. Savepoint commands run even then:
+     * psqlODBC prefixes them to each statement, and rolls the whole transaction back if they have not run.
+     */
+    private static Statement deferError(ArimadbException error, List<Statement> earlierStatements) {
+        if (earlierStatements.isEmpty()
+                || (error.getCode() == ErrorCode.SYNTAX_ERROR
+                        && !earlierStatements.stream()
+                                .allMatch(earlier -> earlier instanceof Statement.AddSavepoint
+                                        || earlier instanceof Statement.ReleaseSavepoint))) {
+            throw error;
+        }
+        return new Statement.Refused(error);
     }
 
     private static Statement parseStatement(TokenCursor cursor) {

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,20 @@ class WriteStatementTest extends SqlTestBase {
                 .containsExactly(
                         "2020-01-01 00:00:00+00|1960-01-01 00:00:00.5|2020-02-29|-1|3|-9223372036854775808|0.1|5e-324|t|a\t\"b|0",
                         "2021-01-01 00:00:00+00" + "|null".repeat(9) + "|1.25");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0000FFFF00000000, 0", "0000000000000004, 0", "00000000C0000000, NaN", "000012688B70E62B, 1e-310"})
+    void copiesEightBytesAsANumericOrADouble(String field, String expected) throws Exception {
+        execute("CREATE TABLE t (ts smallint, price numeric)");
+        String header = "5047434F50590AFF0D0A00" + "00".repeat(8);
+        byte[] data = HexFormat.of().parseHex(header + "0002" + "000000020001" + "00000008" + field + "FFFF");
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY t FROM STDIN BINARY", new ByteArrayInputStream(data));
+
+        assertThat(queryRows("SELECT price FROM t")).containsExactly(expected);
     }
 
     @Test

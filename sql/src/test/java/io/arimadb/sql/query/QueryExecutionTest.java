@@ -19,10 +19,29 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 class QueryExecutionTest extends SqlTestBase {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT count(*) FROM generate_series(1, ?::integer)                               | 5          | 5
+            SELECT count(*) FROM generate_series(?::timestamptz, '2024-03-02', '30 minutes')  | 2024-03-01 | 49
+            SELECT string_agg(x, ? ORDER BY x) FROM (VALUES ('a'), ('b')) v(x)                | +          | a+b
+            SELECT count(*) FROM unnest(?::text[]) WITH ORDINALITY                            | {a,b}      | 2
+            """)
+    void passesAParameterToAFunctionThatDuckDbBindsByValue(String sql, String value, String expected)
+            throws SQLException {
+        try (var statement = connection.prepareStatement(sql)) {
+            statement.setString(1, value);
+            try (var result = statement.executeQuery()) {
+                assertThat(result.next()).isTrue();
+                assertThat(result.getString(1)).isEqualTo(expected);
+            }
+        }
+    }
+
     @Test
     void bindsParametersOfDeclaredAndInferredTypes() throws SQLException {
         execute(

@@ -101,6 +101,18 @@ class SavepointTest extends SqlTestBase {
     }
 
     @Test
+    void failedSavepointDoesNotExposeAnEarlierOneOfItsName() throws SQLException {
+        execute("BEGIN; SAVEPOINT first;" + "SAVEPOINT a;".repeat(9_999) + "CREATE TABLE t (ts bigint)");
+        assertSqlError("54000", () -> execute("SAVEPOINT a"));
+        assertSqlError("3B001", () -> execute("ROLLBACK TO a"));
+        execute("ROLLBACK TO first;" + "SAVEPOINT a;".repeat(9_999));
+        assertSqlError("54000", () -> execute("SAVEPOINT a"));
+
+        assertSqlError("40001", () -> execute("COMMIT"));
+        assertSqlError("42P01", () -> execute("TABLE t"));
+    }
+
+    @Test
     void doesNotResumeACursorAfterATimeout() throws SQLException {
         execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000); FETCH 10 FROM c");
         execute("SAVEPOINT a");

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProtocolTest extends SqlTestBase {
@@ -125,6 +126,26 @@ class ProtocolTest extends SqlTestBase {
 
         assertThat(queryRows("SELECT 1 FROM pg_user WHERE usename = 'unshared'"))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UPDATE t SET ts = 1, 0A000",
+        "INSERT INTO t VALUES (1e400), 22003",
+        "INSERT INTO t DEFAULT VALUES, 42601"
+    })
+    void runsTheSavepointBeforeARefusedStatement(String sql, String expectedSqlState) throws Exception {
+        runQuery("BEGIN; CREATE TABLE t (ts bigint); SAVEPOINT a; INSERT INTO t VALUES (1)");
+
+        assertThat(runQuery("RELEASE a; SAVEPOINT a;" + sql))
+                .containsExactly("C:RELEASE", "C:SAVEPOINT", "E:" + expectedSqlState, "Z:E");
+        runQuery("ROLLBACK TO a; COMMIT");
+        assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void runsNothingOfAScriptWithASyntaxError() throws IOException {
+        assertThat(runQuery("CREATE TABLE t (ts bigint); COMMIT; DROP TABLE")).containsExactly("E:42601", "Z:I");
     }
 
     @Test

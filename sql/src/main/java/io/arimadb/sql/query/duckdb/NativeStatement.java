@@ -20,7 +20,11 @@ final class NativeStatement {
         this.handle = handle;
     }
 
+    /** Returns no columns if DuckDB defers binding until it has the value of a parameter, as for a table function. */
     List<ResultColumn> getColumns() {
+        if (getParameterNumbers().count() > 0 && getColumnName(0).equals("unknown")) {
+            return List.of();
+        }
         return LongStream.range(0, NativeFunction.PREPARED_STATEMENT_COLUMN_COUNT.call(handle))
                 .mapToObj(this::getColumn)
                 .toList();
@@ -33,9 +37,12 @@ final class NativeStatement {
         return new ResultCursor(connection, connection.startExecution());
     }
 
+    private String getColumnName(long index) {
+        return NativeFunction.readAndFreeString(NativeFunction.PREPARED_STATEMENT_COLUMN_NAME.call(handle, index));
+    }
+
     private ResultColumn getColumn(long index) {
-        String name =
-                NativeFunction.readAndFreeString(NativeFunction.PREPARED_STATEMENT_COLUMN_NAME.call(handle, index));
+        String name = getColumnName(index);
         return VectorType.readAndDestroy(NativeFunction.PREPARED_STATEMENT_COLUMN_LOGICAL_TYPE.call(handle, index))
                 .map(type -> new ResultColumn(name, type.toPgType()))
                 .orElseThrow(() -> new ArimadbException(

@@ -15,6 +15,7 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.translate.Environment;
+import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import io.arimadb.sql.query.translate.SqlType;
 import io.arimadb.sql.type.PgType;
@@ -113,7 +114,9 @@ final class Compiler implements Environment {
         return CompiledSelect.findProjection(query, sources).orElseGet(() -> {
             QueryTranslator.Translation translation = QueryTranslator.translateStatement(query, this);
             // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
-            var _ = describeQuery(translation.sql());
+            if (describeQuery(translation.sql()).isEmpty()) {
+                var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));
+            }
             return CompiledSelect.findIntegerRow(query, translation.columns())
                     .orElseGet(() -> new CompiledSelect(
                             translation.columns(), execution -> execution.executeSql(translation.sql())));

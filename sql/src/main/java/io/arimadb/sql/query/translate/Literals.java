@@ -91,6 +91,11 @@ public final class Literals {
                 : Expr.createTyped(text.sql(), SqlType.of(type));
     }
 
+    /** Returns translated {@code sql} in a form that DuckDB can check without values. It is not for execution. */
+    public static String replaceParametersWithNull(String sql) {
+        return sql.replaceAll("\\$\\w+::VARCHAR", "NULL::VARCHAR");
+    }
+
     private static Expr parseLiteral(String text, SqlType type) {
         if (type.pgType() == PgType.RECORD) {
             throw Errors.createUnsupportedError("a record literal");
