@@ -51,15 +51,16 @@ final class DeletionCounter {
             if (!e.isRetryable()) {
                 throw e;
             }
-            List<BlockEntry> remaining =
-                    blocks.stream().filter(block -> !isLost(block)).toList();
-            if (remaining.size() == blocks.size()) {
+            Set<BlockEntry> lostBlocks = blocks.stream().filter(this::isLost).collect(Collectors.toSet());
+            if (lostBlocks.isEmpty()) {
                 throw new ArimadbException(
                         e.getCode(),
                         e.getMessage() + "; if the workers are lost for good, decommission them and repeat the DELETE",
                         e);
             }
-            return countCutRows(remaining);
+            reader.checkNotReleased(lostBlocks);
+            return countCutRows(
+                    blocks.stream().filter(block -> !lostBlocks.contains(block)).toList());
         }
     }
 

@@ -80,7 +80,8 @@ final class SnapshotView implements ReadView {
                 table,
                 keys,
                 client,
-                blockId -> catalog.getLocalState().getAllReplicas().getOrDefault(blockId, state.getReplicas(blockId)));
+                blockId -> catalog.getLocalState().getAllReplicas().getOrDefault(blockId, state.getReplicas(blockId)),
+                catalog::read);
     }
 
     private TableSnapshot pinTable(String tableName) {

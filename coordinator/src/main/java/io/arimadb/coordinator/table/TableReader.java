@@ -3,7 +3,9 @@ package io.arimadb.coordinator.table;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TombstoneSelector;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
@@ -16,6 +18,7 @@ import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -32,6 +35,7 @@ final class TableReader {
     private final KeyRange range;
     private final BlockClient client;
     private final Function<BlockId, List<Integer>> replicaFinder;
+    private final Supplier<CatalogState> latestState;
     /** The table, with the keys that are not to be read deleted from every block. */
     private final TableSnapshot masked;
 
@@ -45,9 +49,15 @@ final class TableReader {
      * Creates a reader of {@code keys}, which must not be empty.
      *
      * @param replicaFinder returns a block's current replicas, which repair may change during the read
+     * @param latestState returns a state that includes every commit before the call
      */
     TableReader(
-            TableSnapshot table, KeyRangeSet keys, BlockClient client, Function<BlockId, List<Integer>> replicaFinder) {
+            TableSnapshot table,
+            KeyRangeSet keys,
+            BlockClient client,
+            Function<BlockId, List<Integer>> replicaFinder,
+            Supplier<CatalogState> latestState) {
+        this.latestState = latestState;
         this.table = table;
         this.keys = keys;
         this.range = keys.ranges().getFirst().span(keys.ranges().getLast());
@@ -127,6 +137,7 @@ final class TableReader {
             if (!e.isRetryable()) {
                 throw e;
             }
+            checkNotReleased(List.of(block));
             Column time = table.schema().getTimeColumn();
             throw new ArimadbException(
                     e.getCode(),
@@ -138,6 +149,20 @@ final class TableReader {
                                     time.type().formatKey(block.keyRange().lastKey()),
                                     e.getMessage()),
                     e);
+        }
+    }
+
+    /**
+     * Tells blocks that garbage collection has taken from an unpinned snapshot from lost ones. Call it after they were found
+     * missing: a release is committed before any file is deleted.
+     */
+    void checkNotReleased(Collection<BlockEntry> missingBlocks) {
+        CatalogState state = latestState.get();
+        if (missingBlocks.stream().map(BlockEntry::id).anyMatch(state::isGarbage)) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "the snapshot of table \"%s\" expired while this coordinator was paused or unreachable; retry the transaction"
+                            .formatted(table.name()));
         }
     }
 

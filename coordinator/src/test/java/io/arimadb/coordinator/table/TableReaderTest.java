@@ -61,7 +61,8 @@ class TableReaderTest {
                         state.getTable(tableName),
                         KeyRangeSet.ALL,
                         new BlockClient(workers, cluster.membership),
-                        state::getReplicas);
+                        state::getReplicas,
+                        cluster.catalog::read);
                 ScanRequest request = new ScanRequest(
                         tableName, List.of(0), KeyRange.ALL, ScanRequest.RowOrder.ASCENDING, ScanRequest.NO_LIMIT);
 
