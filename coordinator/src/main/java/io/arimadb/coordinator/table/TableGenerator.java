@@ -43,6 +43,11 @@ final class TableGenerator implements Job {
     private static final int MAX_ATTEMPT_COUNT = 5;
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
     private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(5);
+    /** A call that reports no block for this long, plus the time of a slow pass over the series, has stalled. */
+    private static final Duration MIN_STALL_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration STALL_TIMEOUT_PER_ROW = Duration.ofNanos(500);
+
     /** A call is a straggler at this multiple of the longest successful one. */
     private static final int HEDGE_FACTOR = 3;
 
@@ -120,6 +125,10 @@ final class TableGenerator implements Job {
         final int workerId;
         final Map<Integer, BlockTarget> targets = new HashMap<>();
         int attemptNumber;
+        private final long startNanos = getNanos();
+
+        /** The time from the start to the latest block. */
+        private volatile long progressNanos;
 
         Call(int workerId) {
             this.workerId = workerId;
@@ -153,14 +162,35 @@ final class TableGenerator implements Job {
         }
 
         @Override
-        public long getHedgeDelayNanos(long elapsedNanos) {
+        public void markAsStraggler() {
             if (attemptNumber >= MAX_ATTEMPT_COUNT) {
-                return NO_HEDGE;
+                throw new ArimadbException(
+                        ErrorCode.UNAVAILABLE,
+                        "worker %d has generated no block for %d s, in the last of %d attempts"
+                                .formatted(workerId, getStallTimeout().toSeconds(), MAX_ATTEMPT_COUNT));
+            }
+        }
+
+        @Override
+        public long getHedgeDelayNanos(long elapsedNanos) {
+            long stallNanos = progressNanos + getStallTimeout().toNanos();
+            if (attemptNumber >= MAX_ATTEMPT_COUNT) {
+                return stallNanos;
             }
             if (!client.membership().isLive(workerId)) {
                 return 0;
             }
-            return longestCallNanos == 0 ? NO_HEDGE : HEDGE_FACTOR * longestCallNanos + MIN_HEDGE_DELAY.toNanos();
+            return longestCallNanos == 0
+                    ? stallNanos
+                    : Math.min(stallNanos, HEDGE_FACTOR * longestCallNanos + MIN_HEDGE_DELAY.toNanos());
+        }
+
+        private Duration getStallTimeout() {
+            return MIN_STALL_TIMEOUT.plus(STALL_TIMEOUT_PER_ROW.multipliedBy(series.getRowCount()));
+        }
+
+        private long getNanos() {
+            return client.getScheduler().getClock().getNanos();
         }
 
         private Call collectBlocks() {
@@ -173,6 +203,7 @@ final class TableGenerator implements Job {
                             .putAllTargets(targets)
                             .build())
                     .forEachRemaining(block -> {
+                        progressNanos = getNanos() - startNanos;
                         if (blocksByIndex.putIfAbsent(requireNonNull(indexesById.get(block.getId())), block) == null) {
                             blockListener.accept(block);
                         }
