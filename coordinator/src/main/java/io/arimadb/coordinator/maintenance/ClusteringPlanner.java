@@ -5,11 +5,13 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BaseBlocks;
 import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.block.BlockEncoder;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +93,18 @@ final class ClusteringPlanner {
     /** Returns the blocks that a merge may combine: merging the base blocks of two ranges would undo the clustering. */
     Collection<BlockEntry> getMergeableBlocks() {
         return ranges.size() == 1 ? table.getBlocks() : otherBlocks;
+    }
+
+    /** Returns, for each base block, a lower bound of its deleted rows. Unlike a sample of keys, no outlier distorts it. */
+    Map<BlockId, Long> countDeletedBaseRows() {
+        Map<BlockId, Long> rowCounts = new HashMap<>();
+        for (TableRange range : ranges) {
+            BlockEntry base = range.baseBlock();
+            if (base != null && base.rowCount() > range.rowCount()) {
+                rowCounts.put(base.id(), base.rowCount() - range.rowCount());
+            }
+        }
+        return rowCounts;
     }
 
     /** Returns whether every range fits in a block, which it does unless one key has too many rows. */

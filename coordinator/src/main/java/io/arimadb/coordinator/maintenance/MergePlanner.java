@@ -3,11 +3,13 @@ package io.arimadb.coordinator.maintenance;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.BlockEncoder;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -17,8 +19,14 @@ import java.util.stream.Stream;
  *
  * @param mergeableBlocks those that may be combined with others
  * @param countsTombstones whether many small deletions justify a rewrite, because clustering will not remove them
+ * @param deletedRowCounts lower bounds, for the blocks of which they are known
  */
-record MergePlanner(int chunkRows, int workerCount, Collection<BlockEntry> mergeableBlocks, boolean countsTombstones) {
+record MergePlanner(
+        int chunkRows,
+        int workerCount,
+        Collection<BlockEntry> mergeableBlocks,
+        boolean countsTombstones,
+        Map<BlockId, Long> deletedRowCounts) {
     static final int MIN_MERGED_BLOCK_COUNT = 8;
     private static final int MAX_MERGED_BLOCK_COUNT = 256;
     private static final int GROUPS_PER_WORKER = 2;
@@ -76,6 +84,7 @@ record MergePlanner(int chunkRows, int workerCount, Collection<BlockEntry> merge
         Tombstones tombstones = table.tombstones();
         return tombstones.deletesAny(block.keyRange(), block.commitOrder())
                 && (table.estimateDeletedFraction(block) >= MIN_DELETED_FRACTION
+                        || deletedRowCounts.getOrDefault(block.id(), 0L) >= MIN_DELETED_FRACTION * block.rowCount()
                         || (countsTombstones
                                 && tombstones.estimateCount(block.keyRange(), block.commitOrder())
                                         > Math.max(

@@ -189,7 +189,8 @@ final class TableCompactor implements AutoCloseable {
                 state.getChunkRows(),
                 context.listWritableWorkers().size(),
                 planner.map(ClusteringPlanner::getMergeableBlocks).orElse(table.getBlocks()),
-                planner.isEmpty() || needsClustering);
+                planner.isEmpty() || needsClustering,
+                planner.map(ClusteringPlanner::countDeletedBaseRows).orElse(Map.of()));
         if (merges.chooseGroups(table, _ -> true).isEmpty()) {
             if (!isDeferred && !needsClustering && !failedPlans.isDelayed(table) && !failedMoves.isDelayed(table)) {
                 boolean canRebalance = table.getBlocks().size()

@@ -62,6 +62,20 @@ class CompactionTest extends MaintenanceTestBase {
         assertThat(getTable().getBlocks()).isEmpty();
     }
 
+    @Test
+    void outlierDoesNotHideALargeDelete() throws IOException {
+        startCluster(1, 1, 4096);
+        long firstKey = 1_700_000_000;
+        commit(transaction -> writeKeys(
+                transaction, LongStream.concat(LongStream.of(0), LongStream.range(firstKey, firstKey + 4000))));
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(firstKey, firstKey + 3997))));
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(getTable().sumStoredRows()).isEqualTo(3);
+        assertKeys(List.of(0L, firstKey + 3998, firstKey + 3999));
+    }
+
     private void writeRandomCorrections(List<Long> expectedKeys) {
         Random random = new Random(1);
         for (int commitCount = 0; commitCount < 200; commitCount++) {
