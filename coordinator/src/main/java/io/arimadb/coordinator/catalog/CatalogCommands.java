@@ -80,11 +80,17 @@ public final class CatalogCommands {
      * workers would remain.
      */
     public static CatalogCommand decommissionWorker(UserIdentity actor, int workerId) {
+        return decommissionWorker(actor, workerId, List.of());
+    }
+
+    /** If {@code workerId} is live, the workers of {@code downWorkerIds} do not count as remaining. */
+    public static CatalogCommand decommissionWorker(UserIdentity actor, int workerId, List<Integer> downWorkerIds) {
         return CatalogCommand.newBuilder()
                 .setDecommissionWorker(CatalogCommand.DecommissionWorker.newBuilder()
                         .setActor(actor.name())
                         .setActorId(actor.id())
-                        .setWorkerId(workerId))
+                        .setWorkerId(workerId)
+                        .addAllDownWorkerIds(downWorkerIds))
                 .build();
     }
 

@@ -156,7 +156,7 @@ public final class CatalogState {
     /** Returns the tables and replicas as a transaction sees them after {@code statements}, or throws as its commit would. */
     public CatalogState previewStatements(UserIdentity actor, List<TableStatement> statements) {
         StateBuilder builder = new StateBuilder(this);
-        new TableEditor(this, builder).applyStatements(actor, statements);
+        new TableEditor(this, builder).previewStatements(actor, statements);
         return new CatalogState(builder);
     }
 

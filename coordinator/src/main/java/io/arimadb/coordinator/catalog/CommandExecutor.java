@@ -106,7 +106,11 @@ final class CommandExecutor {
         previous.users.checkAdministrator(
                 new UserIdentity(command.getActor(), command.getActorId()), "decommission a worker");
         next.workers = next.workers.decommissionWorker(
-                command.getWorkerId(), previous.getReplicationFactor(), previous.logIndex + 1, next.blocks);
+                command.getWorkerId(),
+                command.getDownWorkerIdsList(),
+                previous.getReplicationFactor(),
+                previous.logIndex + 1,
+                next.blocks);
     }
 
     private void addUncommittedBlock(CatalogCommand.AddUncommittedBlocks.Block block) {

@@ -38,6 +38,9 @@ final class TableEditor {
 
     private record Changes(long snapshotVersion, KeyRangeSet keys) {}
 
+    /** A preview accepts blocks that were written to a worker that has since been removed: the commit replaces it. */
+    private boolean isPreview;
+
     TableEditor(CatalogState previous, StateBuilder next) {
         this.previous = previous;
         this.next = next;
@@ -54,7 +57,12 @@ final class TableEditor {
         }
     }
 
-    void applyStatements(UserIdentity actor, List<TableStatement> statements) {
+    void previewStatements(UserIdentity actor, List<TableStatement> statements) {
+        isPreview = true;
+        applyStatements(actor, statements);
+    }
+
+    private void applyStatements(UserIdentity actor, List<TableStatement> statements) {
         for (int index = 0; index < statements.size(); index++) {
             TableStatement statement = statements.get(index);
             if (statement.hasCreate()) {
@@ -200,7 +208,7 @@ final class TableEditor {
     private TableSnapshot addBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
         PSortedMap<BlockId, BlockEntry> manifest = table.blocksById();
         for (WrittenBlock block : blocks) {
-            if (next.workers.isAnyRemoved(block.getReplicaWorkerIdsList())) {
+            if (!isPreview && next.workers.isAnyRemoved(block.getReplicaWorkerIdsList())) {
                 throw new ArimadbException(
                         ErrorCode.SERIALIZATION_FAILURE,
                         "one of workers %s was decommissioned during a write to table \"%s\""

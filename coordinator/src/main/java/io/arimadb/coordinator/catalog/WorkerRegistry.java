@@ -41,18 +41,27 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                 .orElse(workersById.size() + 1);
     }
 
-    WorkerRegistry decommissionWorker(int workerId, int replicationFactor, long version, BlockRegistry blocks) {
+    /** Removing a worker that is down costs no capacity, and its lost rows cannot be deleted until then. */
+    WorkerRegistry decommissionWorker(
+            int workerId, List<Integer> downWorkerIds, int replicationFactor, long version, BlockRegistry blocks) {
         if (getWorker(workerId).state() == WorkerState.REMOVED) {
             throw createUndefinedWorkerException(workerId);
         }
+        List<Integer> uncountedIds = downWorkerIds.contains(workerId) ? List.of() : downWorkerIds;
         long remainingCount = workersById.values().stream()
-                .filter(worker -> worker.state() == WorkerState.ACTIVE && worker.id() != workerId)
+                .filter(worker -> worker.state() == WorkerState.ACTIVE
+                        && worker.id() != workerId
+                        && !uncountedIds.contains(worker.id()))
                 .count();
         if (remainingCount < replicationFactor) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "cannot decommission worker %d: %d workers would remain, and the replication factor is %d"
-                            .formatted(workerId, remainingCount, replicationFactor));
+                    "cannot decommission worker %d: %d workers would remain, and the replication factor is %d%s"
+                            .formatted(
+                                    workerId,
+                                    remainingCount,
+                                    replicationFactor,
+                                    uncountedIds.isEmpty() ? "" : "; workers " + uncountedIds + " are down"));
         }
         return setState(workerId, WorkerState.DRAINING, version, blocks);
     }

@@ -8,13 +8,20 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WorkerEntry;
+import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.JoinClusterRequest;
 import io.arimadb.rpc.proto.JoinClusterResponse;
 import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.scheduler.NoResponseException;
 import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.UUID;
 
@@ -25,6 +32,7 @@ import java.util.UUID;
  */
 record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory directory) {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    private static final int SOCKET_TIMEOUT_MILLIS = 3000;
 
     JoinClusterResponse registerWorker(JoinClusterRequest request) {
         CatalogState state = catalog.read();
@@ -44,26 +52,55 @@ record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory d
                         .setDiskId(known.diskId())
                         .build();
             }
-            if (membership.isLive(known.id()) || isServing(known)) {
+            if (membership.isLive(known.id()) || isRunning(known)) {
                 throw createRefusal("the data directory is a copy of that of worker %d, which is running at %s"
                         .formatted(known.id(), known.address()));
             }
         }
+        checkAddressIsFree(state, address);
         long workerId = catalog.execute(CatalogCommands.replaceDiskId(address, request.getDiskId(), newDiskId));
         return response.setWorkerId(Math.toIntExact(workerId))
                 .setDiskId(newDiskId)
                 .build();
     }
 
+    /** A new disk takes the id of the worker at its address, and two running workers would keep taking it from each other. */
+    private void checkAddressIsFree(CatalogState state, NodeAddress address) {
+        for (WorkerEntry worker : state.getWorkers()) {
+            if (worker.address().equals(address) && worker.state() != WorkerState.REMOVED && isRunning(worker)) {
+                throw createRefusal(
+                        "worker %d is running at %s with another data directory; give each worker its own --advertise address"
+                                .formatted(worker.id(), address));
+            }
+        }
+    }
+
     /** Missing heartbeats prove nothing: this coordinator may just have started or resumed. */
-    private boolean isServing(WorkerEntry worker) {
+    private boolean isRunning(WorkerEntry worker) {
         try {
             return BlockServiceGrpc.newBlockingStub(directory.getChannel(worker.id()))
                     .withDeadlineAfter(PROBE_TIMEOUT)
                     .listBlocks(ListBlocksRequest.getDefaultInstance())
                     .getDiskId()
                     .equals(worker.diskId());
-        } catch (StatusRuntimeException _) {
+        } catch (StatusRuntimeException e) {
+            return RpcCalls.toException(e) instanceof NoResponseException && isPaused(worker.address());
+        }
+    }
+
+    /** The kernel accepts a connection for a paused process. Only a running one closes it when its input ends. */
+    private static boolean isPaused(NodeAddress address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), SOCKET_TIMEOUT_MILLIS);
+            socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
+            socket.shutdownOutput();
+            try {
+                var _ = socket.getInputStream().read();
+                return false;
+            } catch (SocketTimeoutException _) {
+                return true;
+            }
+        } catch (IOException _) {
             return false;
         }
     }

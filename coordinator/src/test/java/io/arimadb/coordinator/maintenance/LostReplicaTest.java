@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
@@ -124,6 +125,25 @@ class LostReplicaTest extends MaintenanceTestBase {
         replaceDisk(1);
 
         assertDeletion(new KeyRange(1, 2), 0);
+    }
+
+    @Test
+    void transactionContinuesAfterItsWorkerIsRemoved() throws IOException {
+        startCluster(1, 1);
+        try (Transaction transaction = cluster.begin()) {
+            writeKeys(transaction, 1, 3);
+            cluster.addWorker();
+            decommissionWorker(1);
+            runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+
+            assertThat(transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 2))))
+                    .isOne();
+            try (ReadView view = transaction.openView()) {
+                assertThat(readKeys(view)).containsExactly(1L, 3L);
+            }
+            transaction.commit();
+        }
+        assertKeys(List.of(1L, 3L));
     }
 
     /** Also inserts the keys 10 and 11, which stay readable. */

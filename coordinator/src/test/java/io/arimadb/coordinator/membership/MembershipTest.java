@@ -17,6 +17,7 @@ import io.arimadb.rpc.WorkerIdCheck;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.JoinClusterRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.MembershipServiceGrpc;
@@ -26,14 +27,18 @@ import io.arimadb.rpc.scheduler.SystemClock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +56,10 @@ class MembershipTest {
             RpcServer.start(HOST, 0, null, List.of(new BlockServiceGrpc.BlockServiceImplBase() {
                 @Override
                 public void listBlocks(ListBlocksRequest request, StreamObserver<BlockIdList> observer) {
+                    if (!isResponding) {
+                        observer.onError(Status.UNAVAILABLE.asRuntimeException());
+                        return;
+                    }
                     RpcCalls.respond(
                             observer,
                             () -> BlockIdList.newBuilder()
@@ -60,6 +69,7 @@ class MembershipTest {
             }));
 
     private volatile String servingDiskId = "";
+    private volatile boolean isResponding = true;
     private final RpcServer server = startCoordinator(membership);
     private final NodeAddress coordinator = new NodeAddress(HOST, server.getPort());
     private final Map<WorkerMembership, WorkerDirectory> directoriesByWorker = new HashMap<>();
@@ -166,6 +176,47 @@ class MembershipTest {
 
         assertThat(membership.getLiveWorkers()).containsExactly(1, 2);
         assertThat(getDiskId(1)).isNotEqualTo(getDiskId(2));
+    }
+
+    @Test
+    void copyOfAPausedWorkerIsRefusedUntilTheOriginalHasEnded() throws IOException {
+        isResponding = false;
+        String diskId;
+        // Like a paused process, it has connections queued and accepts none.
+        try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            stopWorker(joinWorker("original", paused.getLocalPort()));
+            diskId = getDiskId(1);
+
+            assertThatThrownBy(() -> sendJoin("", diskId)).hasMessageContaining("is a copy of that of worker 1");
+        }
+        sendJoin("", diskId);
+
+        assertThat(membership.getWorkers())
+                .map(worker -> worker.address().port())
+                .containsExactly(9);
+    }
+
+    @Test
+    void addressOfARunningWorkerIsRefused() {
+        joinWorker("disk", 9);
+        servingDiskId = getDiskId(1);
+
+        assertThatThrownBy(() -> sendJoin("", "other disk")).hasMessageContaining("worker 1 is running at %s:9", HOST);
+        assertThat(getDiskId(1)).isEqualTo(servingDiskId);
+    }
+
+    @Test
+    void workerThatIsDownDoesNotReplaceALiveOne() {
+        joinWorker("first", 1);
+        stopWorker(joinWorker("second", 2));
+        IntFunction<CatalogCommand> createCommand =
+                workerId -> CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, workerId, List.of(2));
+
+        assertThatThrownBy(() -> catalog.execute(createCommand.apply(1)))
+                .hasMessageContainingAll("0 workers would remain", "workers [2] are down");
+        catalog.execute(createCommand.apply(2));
+
+        assertThat(membership.getWorkers()).map(WorkerStatus::draining).containsExactly(false, true);
     }
 
     @Test

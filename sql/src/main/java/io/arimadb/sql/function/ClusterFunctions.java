@@ -2,6 +2,7 @@ package io.arimadb.sql.function;
 
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -27,7 +28,12 @@ final class ClusterFunctions {
         coordinator
                 .getCatalog()
                 .execute(CatalogCommands.decommissionWorker(
-                        call.scope().getContext().getUserIdentity(), workerId));
+                        call.scope().getContext().getUserIdentity(),
+                        workerId,
+                        coordinator.getMembership().getWorkers().stream()
+                                .filter(worker -> !worker.live())
+                                .map(WorkerStatus::id)
+                                .toList()));
         call.scope().getContext().recordCommittedChange("worker_id %d is being decommissioned".formatted(workerId));
         return List.of(workerId);
     }
