@@ -1,7 +1,6 @@
 package io.arimadb.benchmarks;
 
 import com.google.common.base.Suppliers;
-import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.cluster.ClusterOptions;
@@ -64,14 +63,6 @@ public final class BenchmarkCluster {
         return usesRunningCluster
                 ? connectionOptions.connect().connection()
                 : localCluster.get().connect();
-    }
-
-    public int getChunkRows() {
-        try (Client client = new Client(connect())) {
-            return client.getChunkRows();
-        } catch (SQLException e) {
-            throw new IllegalStateException("cannot read chunk_rows from arimadb_cluster", e);
-        }
     }
 
     public Endpoint getEndpoint() {

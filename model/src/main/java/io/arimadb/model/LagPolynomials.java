@@ -1,7 +1,5 @@
 package io.arimadb.model;
 
-import static com.google.common.base.Verify.verify;
-
 import io.arimadb.model.Order.Factor;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,6 +7,8 @@ import org.ejml.data.DMatrixRMaj;
 import org.ejml.dense.row.factory.DecompositionFactory_DDRM;
 import org.ejml.interfaces.decomposition.EigenDecomposition_F64;
 import org.hipparchus.complex.Complex;
+import org.hipparchus.linear.Array2DRowRealMatrix;
+import org.hipparchus.linear.EigenDecompositionNonSymmetric;
 
 /** Expands the factors of an order into dense polynomials in the backshift operator. Element {@code i} is lag {@code i}. */
 public final class LagPolynomials {
@@ -74,7 +74,12 @@ public final class LagPolynomials {
             }
         }
         EigenDecomposition_F64<DMatrixRMaj> decomposition = DecompositionFactory_DDRM.eig(degree, false, false);
-        verify(decomposition.decompose(companion), "eigendecomposition of a companion matrix failed");
+        if (!decomposition.decompose(companion)) {
+            // EJML's QR iteration stalls on some sparse polynomials. That of Hipparchus is slower, but has exceptional
+            // shifts.
+            return List.of(new EigenDecompositionNonSymmetric(new Array2DRowRealMatrix(companion.get2DData(), false))
+                    .getEigenvalues());
+        }
         return IntStream.range(0, degree)
                 .mapToObj(decomposition::getEigenvalue)
                 .map(eigenvalue -> new Complex(eigenvalue.real, eigenvalue.imaginary))

@@ -32,17 +32,6 @@ public final class FitAssertions {
                 options);
     }
 
-    /** Chooses the start on the chunks of {@link #fitChunked}, as the sequential fit does on those of its cluster. */
-    public static FittedModel fitSequential(double[] values, String order, int chunkCount) {
-        return fitSequential(values, order, FitOptions.DEFAULT, chunkCount);
-    }
-
-    public static FittedModel fitSequential(double[] values, String order, FitOptions options, int chunkCount) {
-        return new Estimator(options)
-                .fitOrderSequentially(
-                        MemorySegment.ofArray(values), LocalSeries.of(values, chunkCount), Order.parse(order));
-    }
-
     public static FittedModel fitChunked(double[] values, String order, FitOptions options, int chunkCount) {
         return Estimator.fit(
                 LocalSeries.of(values, Math.min(chunkCount, values.length)),

@@ -16,10 +16,10 @@ class RidgeTest {
     @ValueSource(strings = {"(1,1,1)", "(2,1,2)", "(2,1,5)", "(4,1,1)", "(5,1,3)", "(5,1,4)", "(4,2,4)"})
     void chunkedAndSequentialFitsEndAtOnePoint(String order) {
         double[] values = createStep(169, 192);
-        for (int chunkCount : new int[] {1, 10, 28}) {
-            FittedModel sequential = fitSequential(values, order, chunkCount);
+        FittedModel sequential = fitSequential(values, order);
 
-            assertThat(sequential.sumOfSquares()).isCloseTo(1, within(1e-6));
+        assertThat(sequential.sumOfSquares()).isCloseTo(1, within(1e-6));
+        for (int chunkCount : new int[] {1, 10, 28}) {
             assertThat(fitChunked(values, order, FitOptions.DEFAULT, chunkCount).coefficients())
                     .containsExactly(sequential.coefficients(), within(1e-9));
         }

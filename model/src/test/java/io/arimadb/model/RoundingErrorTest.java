@@ -50,6 +50,30 @@ class RoundingErrorTest {
         }
     }
 
+    /** Subtracting the level is exact, and changes only the mean of the minimum. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (1,0,0) | 1.1e13 | 0     | false
+            (1,0,1) | 1.1e10 | 0     | true
+            (2,1,2) | 0      | 1.1e9 | false
+            """)
+    void lastBitOfAHugeMeanMovesNoCoefficient(String order, double level, double slope, boolean isDifferenced) {
+        double[] noise = simulateArma(ROW_COUNT, 1, List.of(), isDifferenced ? List.of(-1.0) : List.of());
+        double[] values = new double[ROW_COUNT];
+        Arrays.setAll(values, row -> level + slope * row + noise[row]);
+        Arrays.setAll(noise, row -> values[row] - (level + slope * row));
+        FitOptions options = FitOptions.DEFAULT.withIncludeMean(true);
+        int count = Order.parse(order).getCoefficientCount();
+        double[] expected = Arrays.copyOf(fitSequential(noise, order, options).coefficients(), count);
+
+        for (FittedModel model : List.of(
+                fitSequential(values, order, options),
+                fitChunked(values, order, options, 1),
+                fitChunked(values, order, options, 7))) {
+            assertRelativelyClose(order, Arrays.copyOf(model.coefficients(), count), expected, TOLERANCE);
+        }
+    }
+
     @Test
     void addsNoPassToAnOrdinaryOrder() {
         FittedModel model = fitChunked(simulateArma22(ROW_COUNT, 1), "(2,0,2)", FitOptions.DEFAULT, 200);

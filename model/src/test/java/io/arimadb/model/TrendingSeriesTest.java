@@ -41,7 +41,7 @@ class TrendingSeriesTest {
             assertRelativelyClose(
                     order,
                     chunked.coefficients(),
-                    fitSequential(values, order, options, 13).coefficients(),
+                    fitSequential(values, order, options).coefficients(),
                     TOLERANCE);
             assertThat(chunked.getResidualVariance()).isCloseTo(1, within(0.03));
             // The stored coefficients are rounded to doubles, and must still be the model that was fitted.

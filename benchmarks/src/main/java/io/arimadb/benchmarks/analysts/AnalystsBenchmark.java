@@ -72,7 +72,7 @@ public final class AnalystsBenchmark implements Callable<Integer> {
                 ContiguousSet.closedOpen(0, Analyst.COUNT).asList(),
                 SETUP_CONCURRENCY,
                 index -> Analyst.createUser(cluster.getEndpoint(), index));
-        AnswerChecker checker = new AnswerChecker(cluster::getChunkRows);
+        AnswerChecker checker = new AnswerChecker();
         SearchReport report = new SearchReport(traffic);
         for (int runIndex = 0; runIndex < runCount; runIndex++) {
             List<CompletedSearch> searches = executeRun(runIndex, analysts, reloadColdSeries(series));

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,28 +31,23 @@ final class AnswerChecker {
     private record SnapshotFit(TrackedSeries series, long snapshotVersion, String order) {}
 
     private record SequentialFit(TrackedSeries series, int writeCount, String order) {
-        ModelRow computeModel(int chunkRows) {
+        ModelRow computeModel() {
             Readings readings = series.reproduceReadings(writeCount);
             Order parsedOrder = OrderList.parse(order).getFirst();
             RowOptions defaultOptions = SeriesKey.of(series.getDefinition().getTableName(), "value")
                     .resolveFor(parsedOrder)
                     .toRowOptions();
             Readings.Series selected = readings.toSeries(defaultOptions, Long::toString);
-            ChunkBoundaries chunks = ChunkBoundaries.of(readings.keys(), readings.count(), chunkRows);
+            ChunkBoundaries chunks = ChunkBoundaries.ofDefaultSize(readings.keys(), readings.count());
             return ModelRow.fromModel(new SequentialSeries(selected, chunks, FitOptions.DEFAULT).fitOrder(parsedOrder));
         }
     }
 
-    private final LoadingCache<SequentialFit, ModelRow> sequentialModels;
+    private final LoadingCache<SequentialFit, ModelRow> sequentialModels =
+            CacheBuilder.newBuilder().build(CacheLoader.from(SequentialFit::computeModel));
     private final Map<SnapshotFit, ModelRow> firstModels = new ConcurrentHashMap<>();
     private final Multiset<String> checkCounts = ConcurrentHashMultiset.create();
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
-
-    /** {@code chunkRows} is called only if a series is short enough for a sequential fit. */
-    AnswerChecker(IntSupplier chunkRows) {
-        sequentialModels =
-                CacheBuilder.newBuilder().build(CacheLoader.from(fit -> fit.computeModel(chunkRows.getAsInt())));
-    }
 
     void checkSearches(List<CompletedSearch> searches) {
         searches.parallelStream().forEach(search -> {

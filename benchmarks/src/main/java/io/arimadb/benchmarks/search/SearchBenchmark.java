@@ -167,13 +167,11 @@ public final class SearchBenchmark implements Callable<Integer> {
         }
         List<ModelRow> models = List.copyOf(originalModels.values());
         if (modelsFile != null && isFirst) {
-            Files.writeString(
-                    modelsFile, new Gson().toJson(new SequentialBenchmark.SavedModels(cluster.getChunkRows(), models)));
+            Files.writeString(modelsFile, new Gson().toJson(new SequentialBenchmark.SavedModels(models)));
         }
         if (verifies) {
             SequentialBenchmark.compareModels(
-                    SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), cluster.getChunkRows(), true),
-                    models);
+                    SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), true), models);
         }
     }
 

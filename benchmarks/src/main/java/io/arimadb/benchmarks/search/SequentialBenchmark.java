@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 @Command(name = "sequential", description = "Times the sequential fit, and checks a cluster's models against it.")
 public final class SequentialBenchmark implements Callable<Integer> {
     /** The content of {@code --models-file}. */
-    record SavedModels(int chunkRows, List<ModelRow> models) {}
+    record SavedModels(List<ModelRow> models) {}
 
     @Mixin
     private SeriesOptions series = new SeriesOptions();
@@ -46,26 +46,28 @@ public final class SequentialBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         SavedModels saved = modelsFile == null
-                ? new SavedModels(ChunkBoundaries.DEFAULT_CHUNK_ROWS, List.of())
+                ? new SavedModels(List.of())
                 : new Gson().fromJson(Files.readString(modelsFile), SavedModels.class);
         List<ModelRow> models = saved.models();
         String orders = series.orders == null && modelsFile != null
                 ? ModelRow.listOrders(models)
                 : series.drawOrders(new SplittableRandom(series.seed));
-        List<ModelRow> references = fitModels(series.createSpec(0), orders, saved.chunkRows(), fitsOrdersInParallel);
+        List<ModelRow> references = fitModels(series.createSpec(0), orders, fitsOrdersInParallel);
         if (modelsFile != null) {
             compareModels(references, models);
         }
         return 0;
     }
 
-    static List<ModelRow> fitModels(SeriesSpec spec, String orders, int chunkRows, boolean isParallel) {
+    static List<ModelRow> fitModels(SeriesSpec spec, String orders, boolean isParallel) {
         try (Arena arena = Arena.ofShared()) {
             MemorySegment values = generateValues(spec, arena);
             Stopwatch stopwatch = Stopwatch.createStarted();
             LongUnaryOperator keys = row -> row * spec.getKeyStep();
             LocalSeries chunks = LocalSeries.ofChunks(
-                    values, ChunkBoundaries.of(keys, spec.rowCount(), chunkRows).countRows(keys, spec.rowCount()));
+                    values,
+                    ChunkBoundaries.of(keys, spec.rowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS)
+                            .countRows(keys, spec.rowCount()));
             Estimator estimator = new Estimator(FitOptions.DEFAULT);
             List<ModelRow> references = StreamSupport.stream(
                             OrderList.parse(orders).spliterator(), isParallel)

@@ -1,6 +1,7 @@
 package io.arimadb.benchmarks.survey;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -18,12 +19,14 @@ import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,17 +68,23 @@ record SurveyCase(
     }
 
     void run(SurveyReport report) {
-        chunkRowCounts.forEach(chunkRowCount -> runChunking(report, chunkRowCount));
+        MemorySegment rows = MemorySegment.ofArray(values);
+        LocalSeries defaultChunks = LocalSeries.ofChunks(
+                rows, ChunkBoundaries.countConsecutiveRows(values.length, ChunkBoundaries.DEFAULT_CHUNK_ROWS));
+        Estimator estimator = new Estimator(options);
+        Map<Order, Outcome> references = Maps.toMap(
+                OrderList.parse(orders),
+                order -> Outcome.of(() -> estimator.fitOrderSequentially(rows, defaultChunks, order)));
+        chunkRowCounts.forEach(chunkRowCount -> runChunking(report, references, chunkRowCount));
     }
 
-    private void runChunking(SurveyReport report, int chunkRowCount) {
+    private void runChunking(SurveyReport report, Map<Order, Outcome> references, int chunkRowCount) {
         LocalSeries chunks = createLayout(chunkRowCount);
-        MemorySegment rows = MemorySegment.ofArray(values);
-        Estimator sequentialEstimator = new Estimator(options);
         Estimator chunkedEstimator = new Estimator(options);
         List<FittedModel> models = new ArrayList<>();
-        for (Order order : OrderList.parse(orders)) {
-            Outcome sequential = Outcome.of(() -> sequentialEstimator.fitOrderSequentially(rows, chunks, order));
+        for (Map.Entry<Order, Outcome> reference : references.entrySet()) {
+            Order order = reference.getKey();
+            Outcome sequential = reference.getValue();
             Outcome chunked = Outcome.of(() -> chunkedEstimator.fitOrder(chunks, order, FitListener.NONE));
             recordFit(report, order, sequential, chunkRowCount);
             comparePair(report, order, sequential, chunked, chunkRowCount);

@@ -65,7 +65,7 @@ final class SeriesReader {
         Arrays.parallelSort(keys);
         return new SortedColumn(
                 new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()),
-                ChunkBoundaries.of(keys, keys.length, client.getChunkRows()));
+                ChunkBoundaries.ofDefaultSize(keys, keys.length));
     }
 
     private static int countRows(Client client, String table) throws SQLException {

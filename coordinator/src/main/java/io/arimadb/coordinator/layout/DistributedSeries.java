@@ -41,7 +41,12 @@ final class DistributedSeries implements TableSeries {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** What a series has in common with the handles from {@link #observe}. */
-    record Shared(PassRunner runner, PassBatcher batcher, SeriesMemory memory, int workerCount) {}
+    record Shared(
+            PassRunner runner,
+            PassBatcher batcher,
+            SeriesMemory memory,
+            int workerCount,
+            Supplier<int[]> defaultChunkRowCounts) {}
 
     private DistributedSeries(
             SeriesAssembler assembler,
@@ -94,6 +99,11 @@ final class DistributedSeries implements TableSeries {
     @Override
     public int getChunkRowCount(int chunkIndex) {
         return shared.runner.sequence().getChunkRowCount(chunkIndex);
+    }
+
+    @Override
+    public int[] listDefaultChunkRowCounts() {
+        return shared.defaultChunkRowCounts.get();
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesPlan;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
@@ -104,6 +105,15 @@ final class SeriesAssembler {
         List<SeriesPart> parts = createParts(fill);
         return new ChunkSequence(
                 Lists.transform(parts, SeriesPart::reference), Lists.transform(parts, SeriesPart::rowCount));
+    }
+
+    /** Returns how many rows of the plan's sequence each chunk of {@code table} has, without the empty ones. */
+    int[] countRows(ChunkBoundaries table) {
+        List<SeriesPart> parts = createParts(plan.fill());
+        KeyReader keys = new KeyReader(dispatcher, context, parts);
+        return table.countRows(
+                row -> keys.readKeys(List.of(new KeySample.Window(row, 1))).getFirst()[0],
+                parts.stream().mapToLong(SeriesPart::rowCount).sum());
     }
 
     /** Returns the keys of the rows of {@code createSequence(GapFill.NONE)}. */

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.layout;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Memo;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -15,13 +16,16 @@ import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.SeriesLedger.Demand;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Turns table snapshots into sorted, distributed series, for the driver of one epoch. Thread-safe. */
 public final class SeriesProvider implements SeriesSource {
@@ -120,8 +124,13 @@ public final class SeriesProvider implements SeriesSource {
                     assembler,
                     sequence -> {
                         PassRunner runner = new PassRunner(dispatcher, context, sequence, epoch);
+                        Memo<int[]> defaultRowCounts = new Memo<>();
                         return new DistributedSeries.Shared(
-                                runner, new PassBatcher(runner::startPass, passDuration), memory, workers.size());
+                                runner,
+                                new PassBatcher(runner::startPass, passDuration),
+                                memory,
+                                workers.size(),
+                                () -> defaultRowCounts.get(() -> countDefaultChunkRows(context, assembler, sequence)));
                     },
                     () -> {
                         registry.releaseChunks(chunks);
@@ -136,18 +145,32 @@ public final class SeriesProvider implements SeriesSource {
         }
     }
 
+    /** {@code sequence} has the rows that the estimator sees. */
+    private int[] countDefaultChunkRows(SeriesContext context, SeriesAssembler assembler, ChunkSequence sequence) {
+        if (cluster.catalog().getLocalState().getChunkRows() == ChunkBoundaries.DEFAULT_CHUNK_ROWS) {
+            return IntStream.range(0, sequence.getChunks().size())
+                    .map(sequence::getChunkRowCount)
+                    .toArray();
+        }
+        return assembler.countRows(new ChunkBoundaries(planTable(context, ChunkBoundaries.DEFAULT_CHUNK_ROWS).stream()
+                .filter(interval -> interval.rowCount() > 0)
+                .mapToLong(interval -> interval.range().lastKey())
+                .toArray()));
+    }
+
+    private List<CountedInterval> planTable(SeriesContext context, int chunkRows) {
+        return cluster.getScheduler()
+                .callWithRetries(
+                        context.getRetryPolicy(),
+                        () -> plans.getPlan(context.getSnapshot(), context.getQueueKey(), chunkRows));
+    }
+
     private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {
 
         KeyRange selectedKeys = new KeyRange(
                 request.rowOptions().firstKey(), request.rowOptions().lastKey());
-        List<CountedInterval> intervals = cluster
-                .getScheduler()
-                .callWithRetries(
-                        context.getRetryPolicy(),
-                        () -> plans.getPlan(
-                                context.getSnapshot(),
-                                context.getQueueKey(),
-                                cluster.catalog().getLocalState().getChunkRows()))
+        List<CountedInterval> intervals = planTable(
+                        context, cluster.catalog().getLocalState().getChunkRows())
                 .stream()
                 .filter(interval -> interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
                 .toList();

@@ -18,6 +18,7 @@ import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.ReferenceSeries;
 import io.arimadb.model.start.Start;
 import io.arimadb.model.start.StartingRule;
 import io.arimadb.model.start.Starts;
@@ -46,6 +47,10 @@ public final class Estimator {
     private record NestedResult(@Nullable Start minimum, Map<Order, Integer> passCounts) {}
 
     private final FitOptions options;
+
+    /** Follows the path on a {@link ReferenceSeries}, for the orders whose own chunks could lead to another minimum. */
+    private final Supplier<Estimator> referenceEstimator;
+
     private final StartingRule startingRule;
     private final Map<Order, Memo<Plan>> plans = new ConcurrentHashMap<>();
     private final Map<Order, Memo<Minimization>> minimizations = new ConcurrentHashMap<>();
@@ -53,6 +58,7 @@ public final class Estimator {
     public Estimator(FitOptions options) {
         this.options = options;
         startingRule = new StartingRule(options);
+        referenceEstimator = Suppliers.memoize(() -> new Estimator(options));
     }
 
     /** Fits one order as {@link #fitOrder} does. */
@@ -60,7 +66,7 @@ public final class Estimator {
         return new Estimator(options).fitOrder(series, order, listener);
     }
 
-    /** Fits one order as {@link #fitOrderSequentially} does, with {@code chunkRowCounts} from {@link ChunkBoundaries}. */
+    /** Fits one order as {@link #fitOrderSequentially} does, with {@code chunkRowCounts} of the default size from {@link ChunkBoundaries}. */
     public static FittedModel fitSequential(
             MemorySegment values, int[] chunkRowCounts, Order order, FitOptions options) {
         return new Estimator(options).fitOrderSequentially(values, LocalSeries.ofChunks(values, chunkRowCounts), order);
@@ -74,7 +80,17 @@ public final class Estimator {
     public FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         listener.onPhase(FitPhase.SUMMARIZING);
         SummaryLevels levels = summarizeSeries(series, order);
-        startingRule.callWhileExploring(series, order, () -> findPlan(series, order));
+        ChunkedSeries reference = isPathSettled(series, order) ? series : ReferenceSeries.of(series);
+        if (reference instanceof ReferenceSeries) {
+            Estimator estimator = referenceEstimator.get();
+            estimator.explorePlan(reference, order);
+            listener.onPhase(FitPhase.ITERATING);
+            Minimization minimization = estimator
+                    .findMinimization(reference, order)
+                    .continueWith(createIteration(series, order, listener), levels);
+            return estimator.createModel(reference, order, levels, minimization);
+        }
+        explorePlan(series, order);
         Supplier<Minimization> minimization =
                 Suppliers.memoize(() -> minimizeOnChunks(series, order, levels, listener));
         // Larger orders wait for this run. If one of them has run it already, it is repeated, so that the listener sees
@@ -85,18 +101,40 @@ public final class Estimator {
 
     /**
      * Fits {@code values}, consecutive doubles in native byte order, with the scalar recurrence on one thread. A long path
-     * amplifies rounding errors until it ends in another minimum, so the starting rule includes the path over the chunks.
+     * amplifies rounding errors until it ends in another minimum, so the path runs on the reference chunks. The recurrence
+     * continues from its end, and finishes in compensated arithmetic.
      *
      * @param chunks the same values, from {@link LocalSeries#ofChunks}
      */
     public FittedModel fitOrderSequentially(MemorySegment values, LocalSeries chunks, Order order) {
-        SummaryLevels levels = summarizeSeries(chunks, order);
-        RowIteration iteration =
-                new RowIteration(_ -> new SequentialObjective(values, order), chunks.getRowCount(), FitListener.NONE);
+        ChunkedSeries reference = ReferenceSeries.of(chunks);
+        SummaryLevels levels = summarizeSeries(reference, order);
+        RowIteration iteration = new RowIteration(
+                _ -> new SequentialObjective(values, order), chunks.getRowCount(), FitListener.NONE, true);
         Minimization minimization = options.initialValues() == InitialValues.ZERO
-                ? Minimization.run(iteration, levels, findPlan(chunks, order).starts())
-                : findMinimization(chunks, order).continueWith(iteration, levels);
-        return createModel(chunks, order, levels, minimization);
+                ? Minimization.run(iteration, levels, findPlan(reference, order).starts())
+                : findMinimization(reference, order).continueWith(iteration, levels);
+        return createModel(reference, order, levels, minimization);
+    }
+
+    /**
+     * Returns whether the series' own chunks may choose the minimum. The zero start needs no summary. The reference of a long series
+     * is expensive, so it is skipped where the summary alone gives the minima of the order and of all that it contains.
+     */
+    private boolean isPathSettled(ChunkedSeries series, Order order) {
+        if (options.initialValues() == InitialValues.ZERO) {
+            return true;
+        }
+        if (ReferenceSeries.isShort(series)) {
+            return false;
+        }
+        Plan plan = explorePlan(series, order);
+        return plan.starts().candidates().getFirst().isMinimum()
+                && plan.passCounts().isEmpty();
+    }
+
+    private Plan explorePlan(ChunkedSeries series, Order order) {
+        return startingRule.callWhileExploring(series, order, () -> findPlan(series, order));
     }
 
     private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
@@ -149,12 +187,12 @@ public final class Estimator {
             ChunkedSeries series, Order order, SummaryLevels levels, FitListener listener) {
         Starts starts = findPlan(series, order).starts();
         listener.onPhase(FitPhase.ITERATING);
-        RowIteration iteration = new RowIteration(
-                passes -> new ChunkedObjective(series, order, options, passes),
-                series.getRowCount(),
-                listener,
-                startingRule.isExtrapolated(series, order));
-        return Minimization.run(iteration, levels, starts);
+        return Minimization.run(createIteration(series, order, listener), levels, starts);
+    }
+
+    private RowIteration createIteration(ChunkedSeries series, Order order, FitListener listener) {
+        return new RowIteration(
+                passes -> new ChunkedObjective(series, order, options, passes), series.getRowCount(), listener);
     }
 
     private static <T> Memo<T> getMemo(Map<Order, Memo<T>> memos, Order order) {

@@ -64,9 +64,12 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
                 Start next = isSummaryMinimum ? start : toStart(false);
                 Result nextEnd = iterateFrom(next, iteration, levels, RowIteration.MAX_STEP_COUNT);
                 yield new Minimization(
-                        nextEnd.converged() ? Outcome.MINIMUM : Outcome.FAILED, next, nextEnd, nextEnd.passCount());
+                        nextEnd.converged() ? Outcome.MINIMUM : Outcome.FAILED,
+                        next,
+                        nextEnd.addSteps(end.stepCount()),
+                        nextEnd.passCount() + (isSummaryMinimum ? 0 : passCount));
             }
-            case RIDGE -> evaluateRidge(toStart(false), iteration, levels, 0);
+            case RIDGE -> evaluateRidge(toStart(false), iteration, levels, passCount);
             case FAILED -> this;
         };
     }

@@ -9,14 +9,14 @@ import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
 
-/** A series in this process's memory, cut into the chunks that a cluster would use, for the sequential fits of one search. */
+/** A series in this process's memory, cut into the chunks of the default size, for the sequential fits of one search. */
 public final class SequentialSeries {
     private final MemorySegment values;
     private final LocalSeries chunks;
     private final SeriesPlan plan;
     private final Estimator estimator;
 
-    /** {@code tableChunks} are those of the table from which {@code series} was selected. */
+    /** {@code tableChunks} are the default chunks of the table from which {@code series} was selected. */
     public SequentialSeries(Readings.Series series, ChunkBoundaries tableChunks, FitOptions options) {
         values = MemorySegment.ofArray(series.values());
         chunks = LocalSeries.ofChunks(values, tableChunks.countRows(series.keys()));

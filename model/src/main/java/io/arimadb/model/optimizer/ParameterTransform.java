@@ -214,6 +214,11 @@ public final class ParameterTransform {
         return Math.min(1, secondMemory / maMemories[maMemories.length - 1]);
     }
 
+    /** Returns the spacing of doubles at the mean of the model at {@code point}, or 0 without a mean. */
+    double computeMeanUlp(double[] point) {
+        return hasMean() ? Math.ulp(sampleMean + point[meanIndex] * standardDeviation) : 0;
+    }
+
     /** Returns the root mean square of the differenced series minus the mean of the model at {@code point}. */
     double computeCenteredMagnitude(double[] point) {
         return StrictMath.hypot(standardDeviation, hasMean() ? point[meanIndex] * standardDeviation : sampleMean);

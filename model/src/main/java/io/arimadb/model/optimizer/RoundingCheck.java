@@ -101,7 +101,25 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
     /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */
     private double estimateFilterError(LocalModel model) {
         return SUMMATION_ERROR
-                + ROUNDING_ERROR * computeCancellation(model) * transform.computeMaNoiseGain(model.getPoint());
+                + ROUNDING_ERROR * computeCancellation(model) * transform.computeMaNoiseGain(model.getPoint())
+                + estimateMeanError(model);
+    }
+
+    /**
+     * The rows are evaluated at the mean rounded to a double. A quadratic expansion restores the remainder, except for its square in the
+     * gradient of the other coefficients. That error has one sign in all rows, so it grows faster than the random walk of a sum.
+     */
+    private double estimateMeanError(LocalModel model) {
+        double ulp = transform.computeMeanUlp(model.getPoint());
+        if (ulp == 0) {
+            return 0;
+        }
+        Quadratic sums = model.getSumOfSquares();
+        int meanIndex = sums.getDimension() - 1;
+        // The derivative by an AR coefficient lacks one factor of the AR gain, which may be tiny.
+        double curvature = Math.abs(sums.preciseHessian()[meanIndex][meanIndex].hi()) + 2.0 * rowCount;
+        double maMemory = Math.clamp(transform.computeMaPeakGain(model.getPoint()), 1, (double) rowCount);
+        return ulp * ulp * curvature / sums.value() * Math.sqrt(rowCount * maMemory);
     }
 
     private Sensitivity computeSensitivity(Step step) {

@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 
 /**
  * The chunks of a table: the key space, halved until each interval holds at most the cluster's {@code chunkRows} rows or one
- * key. The sequential fit derives them from the keys, to choose the same start as the cluster.
+ * key. The sequential fit derives those of the default size from the keys, since they are a long series' {@link ReferenceSeries}.
  */
 public final class ChunkBoundaries {
     public static final int DEFAULT_CHUNK_ROWS = 1 << 20;
@@ -14,7 +14,7 @@ public final class ChunkBoundaries {
     /** The last key of each interval that has rows, ascending. */
     private final long[] lastKeys;
 
-    private ChunkBoundaries(long[] lastKeys) {
+    public ChunkBoundaries(long[] lastKeys) {
         this.lastKeys = lastKeys;
     }
 
@@ -28,6 +28,11 @@ public final class ChunkBoundaries {
     /** Returns the chunks of a table whose ascending keys are the first {@code rowCount} of {@code keys}. */
     public static ChunkBoundaries of(long[] keys, int rowCount, int chunkRows) {
         return of(row -> keys[(int) row], rowCount, chunkRows);
+    }
+
+    /** Returns those chunks for the default chunk size. */
+    public static ChunkBoundaries ofDefaultSize(long[] keys, int rowCount) {
+        return of(keys, rowCount, DEFAULT_CHUNK_ROWS);
     }
 
     /** Returns the row counts of the chunks of a series that has all rows of its table, at consecutive keys from 0. */

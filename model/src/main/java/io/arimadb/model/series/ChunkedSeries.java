@@ -16,6 +16,11 @@ public interface ChunkedSeries {
 
     int getChunkRowCount(int chunkIndex);
 
+    /** Returns the row counts of the chunks that a cluster with the default chunk size has. By default the keys are the row indexes. */
+    default int[] listDefaultChunkRowCounts() {
+        return ChunkBoundaries.countConsecutiveRows(getRowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+    }
+
     /**
      * Runs {@code task} once on every chunk. Concurrent calls may share one scan of the rows.
      *

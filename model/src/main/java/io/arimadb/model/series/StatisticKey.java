@@ -4,4 +4,9 @@ package io.arimadb.model.series;
 public interface StatisticKey {
     /** Returns a bound on the heap that this key and its value take, which is reserved before the value is computed. */
     long estimateBytes();
+
+    /** Returns whether the value's bits can differ between two chunkings of the same rows. */
+    default boolean dependsOnChunks() {
+        return true;
+    }
 }

@@ -177,7 +177,7 @@ public final class StartingRule {
     }
 
     /** Returns whether the first start has a root that only an {@link ExtrapolatedFold} reaches, and so needs steps on the rows. */
-    public boolean isExtrapolated(ChunkedSeries series, Order order) {
+    private boolean isExtrapolated(ChunkedSeries series, Order order) {
         return options.initialValues() != InitialValues.ZERO
                 && findBestRun(series, order).isExtrapolated();
     }

@@ -53,6 +53,11 @@ public final class SeriesSummary {
         public long estimateBytes() {
             return SeriesSummary.estimateBytes(valueCount + differencing.getLag());
         }
+
+        @Override
+        public boolean dependsOnChunks() {
+            return !isWhole;
+        }
     }
 
     /** Reads {@code count} consecutive values into a new array. */

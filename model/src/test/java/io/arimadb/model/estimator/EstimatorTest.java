@@ -104,7 +104,7 @@ class EstimatorTest {
     /** On a twice-integrated series, the summary gives no minimum of these orders exactly. */
     @Test
     void largerOrderReusesTheIterationOfANestedFit() {
-        LocalSeries rows = LocalSeries.of(integrateValues(integrateValues(simulateAr1(30_000, 6))), 3);
+        LocalSeries rows = LocalSeries.of(integrateValues(integrateValues(simulateAr1(30_000, 6))), 1);
         AtomicInteger taskCount = new AtomicInteger();
         InterceptedSeries series = new InterceptedSeries(rows, (task, inputs) -> {
             taskCount.addAndGet(task instanceof RecurrenceTask ? 1 : 0);

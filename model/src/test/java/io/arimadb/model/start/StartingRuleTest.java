@@ -32,6 +32,8 @@ class StartingRuleTest {
             3000    | 0.57 | 0 | 0   | 2 | (4,2,5) | 12
             30000   | 0    | 1 | 0.1 | 5 | (4,0,2) | 12
             20000   | 0    | 2 | 0   | 1 | (0,0,5) | 12
+            20000   | 0    | 2 | 0   | 2 | (0,0,5) | 40
+            25651   | 0    | 1 | 0.1 | 631 | (5,0,5) | 7
             """)
     void chunkedFitEndsInTheSequentialMinimum(
             int rowCount, double ar, int d, double mean, long seed, String order, int chunkCount) {
@@ -52,16 +54,7 @@ class StartingRuleTest {
                 LocalSeries.of(values, chunkCount), Order.parse(order), FitOptions.DEFAULT, FitListener.NONE);
 
         assertRelativelyClose(
-                order,
-                chunked.coefficients(),
-                fitSequential(values, order, chunkCount).coefficients(),
-                TOLERANCE);
-        // Without differencing, a twice integrated series is so ill-conditioned that the chunks' rounding moves its
-        // fit.
-        if (d < 2) {
-            assertRelativelyClose(
-                    order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
-        }
+                order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
     }
 
     @Test

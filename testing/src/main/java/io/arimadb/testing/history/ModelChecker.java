@@ -41,7 +41,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
             Rows rows = Rows.applyChanges(changes);
             Optional<String> difference = fits.stream()
                     .filter(_ -> reference.sharesEstimator())
-                    .flatMap(fit -> compareWithSequentialFit(fit, rows, reference.getChunkRows()).stream())
+                    .flatMap(fit -> compareWithSequentialFit(fit, rows).stream())
                     .findFirst();
             if (difference.isEmpty()) {
                 difference = compareBits(reference.runSearch(rows, search.spec()));
@@ -100,14 +100,14 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
     }
 
     /** Returns a description of the difference. A fit may fail only where the sequential fit does. */
-    private Optional<String> compareWithSequentialFit(ObservedFit fit, Rows rows, int chunkRows) {
+    private Optional<String> compareWithSequentialFit(ObservedFit fit, Rows rows) {
         Order order = Order.parse(fit.model());
         Readings.Series series;
         FittedModel model;
         try {
             series = search.spec().selectSeries(rows, order);
             model = new SequentialSeries(
-                            series, rows.findChunks(chunkRows), search.spec().getFitOptions())
+                            series, rows.findChunks(), search.spec().getFitOptions())
                     .fitOrder(order);
         } catch (ArimadbException e) {
             return fit.isComplete()

@@ -6,9 +6,6 @@ import java.util.List;
 interface Reference {
     List<ObservedFit> runSearch(Rows rows, SearchSpec spec);
 
-    /** Returns the cluster's maximum number of rows in a chunk. Requires {@link #sharesEstimator}. */
-    int getChunkRows();
-
     /** Returns whether the servers have this JVM's estimator. Another version's models may differ from its sequential fit. */
     default boolean sharesEstimator() {
         return true;

@@ -58,8 +58,8 @@ final class Rows {
         return StoredRow.create(keys[index], values[index]);
     }
 
-    ChunkBoundaries findChunks(int chunkRows) {
-        return ChunkBoundaries.of(keys, count, chunkRows);
+    ChunkBoundaries findChunks() {
+        return ChunkBoundaries.ofDefaultSize(keys, count);
     }
 
     /** Returns the rows from {@code firstKey} on, which must not be negative. */

@@ -276,11 +276,6 @@ class HistoryCheckerTest {
             }
 
             @Override
-            public int getChunkRows() {
-                return 128;
-            }
-
-            @Override
             public boolean sharesEstimator() {
                 return sharesEstimator;
             }

@@ -8,6 +8,8 @@ import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.cluster.Role;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.generator.SeriesGenerator;
+import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
@@ -64,7 +66,7 @@ class ChunkRowsTest {
                 session.loadShuffled(readings, 1);
                 session.runSearch("(2,2,3)")
                         .getFirst()
-                        .assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
+                        .assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
 
                 // The row is in the history of the last chunk.
                 int row = 4 * chunkRows - 2;
@@ -73,10 +75,29 @@ class ChunkRowsTest {
                 session.execute("INSERT INTO %s VALUES (" + row + ", " + readings.values()[row] + ")");
                 session.runSearch("(2,2,3)")
                         .getFirst()
-                        .assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
+                        .assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
             }
 
             assertThat(runSql(cluster, 0, "SELECT pass_count FROM arima_fits")).containsExactly("1", "1");
+        }
+    }
+
+    /** The summary gives no minimum of this order, so its path runs on the two chunks of the default size. */
+    @Test
+    void longSeriesOnSmallChunksEndsInTheSequentialMinimum() throws SQLException {
+        double[] values = new double[1_100_000];
+        new SeriesGenerator(
+                        new SeriesSpec(values.length, List.of(), 2, List.of(), 0, 1, 2, false, SeriesSpec.Shape.ARIMA))
+                .generateValues(values, values.length);
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 1, null, 1 << 16), settings);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.execute("SELECT * FROM arima_generate('%s', 1100000, d => 2, seed => 2)");
+
+            session.runSearch("(2,0,0)").getFirst().assertMatchesSequentialFit(values, FitOptions.DEFAULT);
+
+            assertThat(runSql(
+                            cluster, 0, "SELECT count(*) < (SELECT pass_count FROM arima_fits) FROM arima_iterations"))
+                    .containsExactly("t");
         }
     }
 
@@ -95,7 +116,7 @@ class ChunkRowsTest {
             try (var session = new SearchSession(cluster.connect(), "readings")) {
                 session.runSearch("(0,1,1)", "initial_values => 'zero'")
                         .getFirst()
-                        .assertMatchesSequentialFit(readings.values(), 32, options);
+                        .assertMatchesSequentialFit(readings.values(), options);
             }
 
             assertThat(runSql(cluster, 0, "SELECT pass_count FROM arima_fits ORDER BY fit_id"))

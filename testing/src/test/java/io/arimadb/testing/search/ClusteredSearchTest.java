@@ -55,9 +55,7 @@ class ClusteredSearchTest {
                             .map(Future::resultNow)
                             .toList();
 
-            assertThat(fits)
-                    .allSatisfy(fit -> fit.assertMatchesSequentialFit(
-                            readings.values(), ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT));
+            assertThat(fits).allSatisfy(fit -> fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT));
             assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
                     .isEqualTo(ROW_COUNT);
             await().atMost(Duration.ofMinutes(2))
@@ -70,13 +68,11 @@ class ClusteredSearchTest {
             cluster.startStoppedNodes();
 
             Fit restarted = runSearch(cluster, "value");
-            restarted.assertMatchesSequentialFit(readings.values(), ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
+            restarted.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
             assertThat(restarted.bytesRedistributed()).isZero();
             Fit secondColumn = runSearch(cluster, "twice");
             secondColumn.assertMatchesSequentialFit(
-                    Arrays.stream(readings.values()).map(value -> 2 * value).toArray(),
-                    ProcessCluster.CHUNK_ROWS,
-                    FitOptions.DEFAULT);
+                    Arrays.stream(readings.values()).map(value -> 2 * value).toArray(), FitOptions.DEFAULT);
             assertThat(secondColumn.bytesRedistributed()).isZero();
             assertThat(SearchSession.fetchMetric(cluster, "arimadb_clustering_rows_total"))
                     .isZero();
@@ -110,7 +106,7 @@ class ClusteredSearchTest {
                         + String.join(", ", Lists.transform(keys, key -> "(" + key + ", " + values[key] + ")"))
                         + "; COMMIT");
                 Fit fit = session.runSearch("(1,1,1)").getFirst();
-                fit.assertMatchesSequentialFit(values, 4096, FitOptions.DEFAULT);
+                fit.assertMatchesSequentialFit(values, FitOptions.DEFAULT);
                 byteCounts.add(fit.bytesRedistributed());
             }
             assertThat(byteCounts.stream().mapToLong(Long::longValue).sum()).isBetween(1L, 6 * 260 * 12L);
@@ -152,7 +148,7 @@ class ClusteredSearchTest {
                 .until(() -> SearchSession.fetchMetric(cluster, "arimadb_preloads_total") == preloadCount);
         assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
                 .isEqualTo(builtRowCount);
-        runSearch(cluster, "value").assertMatchesSequentialFit(values, 1024, FitOptions.DEFAULT);
+        runSearch(cluster, "value").assertMatchesSequentialFit(values, FitOptions.DEFAULT);
         assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
                 .isEqualTo(builtRowCount);
     }

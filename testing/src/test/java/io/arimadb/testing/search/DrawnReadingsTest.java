@@ -75,9 +75,7 @@ class DrawnReadingsTest {
                     new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
                     Long::toString);
             FittedModel expected = new SequentialSeries(
-                            series,
-                            SearchSession.findChunks(readings, chunkRows),
-                            FitOptions.DEFAULT.withIncludeMean(true))
+                            series, SearchSession.findChunks(readings), FitOptions.DEFAULT.withIncludeMean(true))
                     .fitOrder(order);
 
             assertThat(fit.error()).isNull();

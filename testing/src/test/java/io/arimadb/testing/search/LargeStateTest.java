@@ -36,7 +36,7 @@ class LargeStateTest {
             assertThat(fits).hasSize(3);
             LocalSeries series = LocalSeries.of(readings.values(), CHUNK_COUNT);
             for (Fit fit : fits) {
-                fit.assertMatchesSequentialFit(readings.values(), CHUNK_ROW_COUNT, FitOptions.DEFAULT);
+                fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
                 assertThat(fit.chunkCount()).isEqualTo(CHUNK_COUNT);
                 FittedModel local =
                         Estimator.fit(series, Order.parse(fit.model()), FitOptions.DEFAULT, FitListener.NONE);
@@ -69,7 +69,7 @@ class LargeStateTest {
             cluster.getWorkers().get(1).kill();
             fits.addAll(session.runSearch(order.toString()));
 
-            fits.getFirst().assertMatchesSequentialFit(values, chunkRowCount, FitOptions.DEFAULT);
+            fits.getFirst().assertMatchesSequentialFit(values, FitOptions.DEFAULT);
             for (Fit fit : fits) {
                 assertThat(Doubles.toArray(fit.estimates()))
                         .containsExactly(

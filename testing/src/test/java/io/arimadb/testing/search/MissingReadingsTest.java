@@ -50,9 +50,8 @@ class MissingReadingsTest {
         long lastKey = readings.keys()[5000];
         Readings.Series fitted = select(readings, lastKey, onGap);
         Order order = Order.of(1, 1, 1);
-        FittedModel model = new SequentialSeries(
-                        fitted, SearchSession.findChunks(readings, chunkRows), FitOptions.DEFAULT)
-                .fitOrder(order);
+        FittedModel model =
+                new SequentialSeries(fitted, SearchSession.findChunks(readings), FitOptions.DEFAULT).fitOrder(order);
         TimedSeries early = new LocalTimedSeries(select(readings, lastKey, OnGap.IGNORE), 1);
         TimedSeries all = LocalTimedSeries.of(readings, SeriesColumns.INTEGER_KEYS, 1);
         try (var cluster = ProcessCluster.start(1, 2, chunkRows);

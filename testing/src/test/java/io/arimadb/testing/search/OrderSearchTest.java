@@ -30,14 +30,14 @@ class OrderSearchTest {
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
             assertThat(session.runSearch(TWELVE_ORDERS)).hasSize(12).allSatisfy(fit -> {
-                fit.assertMatchesSequentialFit(readings.values(), chunkRows, FitOptions.DEFAULT);
+                fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
                 assertThat(fit.chunkCount()).isEqualTo(expectedChunkCount);
             });
             assertThat(countBuiltRows(cluster)).isEqualTo(rowCount);
             Fit second =
                     session.runSearch("(1,1,1)", "initial_values => 'zero'").getFirst();
             second.assertMatchesSequentialFit(
-                    readings.values(), chunkRows, FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
+                    readings.values(), FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
             assertThat(second.bytesRedistributed()).isZero();
             assertThat(countBuiltRows(cluster)).isEqualTo(rowCount);
         }
@@ -60,16 +60,14 @@ class OrderSearchTest {
 
             Fit fit = session.runSearch("(2,1,2)").getFirst();
 
-            fit.assertMatchesSequentialFit(values, ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
+            fit.assertMatchesSequentialFit(values, FitOptions.DEFAULT);
             assertThat(countBuiltRows(cluster) - readings.count()).isBetween(1.0, 2.0 * ProcessCluster.CHUNK_ROWS);
 
             // A second correction starts from the chunks and summaries that the first left.
             values[25_599] -= 20;
             session.execute("BEGIN; DELETE FROM %s WHERE ts = 25599; INSERT INTO %s VALUES (25599, " + values[25_599]
                     + "); COMMIT");
-            session.runSearch("(2,1,2)")
-                    .getFirst()
-                    .assertMatchesSequentialFit(values, ProcessCluster.CHUNK_ROWS, FitOptions.DEFAULT);
+            session.runSearch("(2,1,2)").getFirst().assertMatchesSequentialFit(values, FitOptions.DEFAULT);
         }
     }
 
@@ -95,7 +93,7 @@ class OrderSearchTest {
             assertThat(fits).hasSize(2).allSatisfy(fit -> {
                 fit.assertMatchesSequentialFit(
                         expected.values(),
-                        SearchSession.findChunks(readings, chunkRows).countRows(expected.keys()),
+                        SearchSession.findChunks(readings).countRows(expected.keys()),
                         FitOptions.DEFAULT);
                 assertThat(fit.gapCount()).isEqualTo(expected.gapCount()).isPositive();
             });

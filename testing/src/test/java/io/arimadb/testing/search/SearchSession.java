@@ -38,8 +38,11 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
             int chunkCount,
             long bytesRedistributed) {
         /** For a series that has all rows of its table, at consecutive keys from 0. */
-        void assertMatchesSequentialFit(double[] values, int chunkRows, FitOptions options) {
-            assertMatchesSequentialFit(values, ChunkBoundaries.countConsecutiveRows(values.length, chunkRows), options);
+        void assertMatchesSequentialFit(double[] values, FitOptions options) {
+            assertMatchesSequentialFit(
+                    values,
+                    ChunkBoundaries.countConsecutiveRows(values.length, ChunkBoundaries.DEFAULT_CHUNK_ROWS),
+                    options);
         }
 
         void assertMatchesSequentialFit(double[] values, int[] chunkRowCounts, FitOptions options) {
@@ -63,8 +66,8 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
         }
     }
 
-    static ChunkBoundaries findChunks(Readings table, int chunkRows) {
-        return ChunkBoundaries.of(table.keys(), table.count(), chunkRows);
+    static ChunkBoundaries findChunks(Readings table) {
+        return ChunkBoundaries.ofDefaultSize(table.keys(), table.count());
     }
 
     static Readings generateReadings(int rowCount) {
