@@ -31,6 +31,7 @@ import io.arimadb.rpc.proto.BlockReservation;
 import io.arimadb.rpc.proto.BlockTarget;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -73,7 +74,7 @@ final class Analysis {
             // Opening a series waits for memory, so no other may be open meanwhile.
             long fittedRowCount = request.hasBacktest() ? countFittedRows(table) : 0;
             return TableSeries.callWithSeries(
-                    () -> openSeries(table, selection.series().keyRange().lastKey()),
+                    () -> openSeries(table, request.hasBacktest() ? Long.MAX_VALUE : getLastKey()),
                     series -> analyzeSeries(table, series, fittedRowCount, blockReserver));
         } catch (ArimadbException e) {
             if (request.hasFit() && ROW_OPTION.matcher(e.getMessage()).find()) {
@@ -142,12 +143,21 @@ final class Analysis {
                 options.getHorizon().getLevel(),
                 options.getNaivePeriod());
         return backtest.run(
-                getFit().getForecastModel(), series, fittedRowCount, VarianceMode.valueOf(options.getVarianceMode()));
+                getFit().getForecastModel(),
+                series,
+                fittedRowCount,
+                OptionalLong.of(getLastKey()),
+                VarianceMode.valueOf(options.getVarianceMode()));
+    }
+
+    /** Returns the end of the selected rows. A backtest tests those after it. */
+    private long getLastKey() {
+        return selection.series().keyRange().lastKey();
     }
 
     /** Counts the fitted range again, since later writes may have changed it. */
     private long countFittedRows(TableSnapshot table) {
-        try (TableSeries fittedRows = openSeries(table, request.getFit().getLastKey())) {
+        try (TableSeries fittedRows = openSeries(table, getLastKey())) {
             return fittedRows.getRowCount();
         }
     }

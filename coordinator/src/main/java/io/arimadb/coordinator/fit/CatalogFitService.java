@@ -27,6 +27,7 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import io.grpc.BindableService;
 import io.grpc.Channel;
@@ -193,7 +194,7 @@ public final class CatalogFitService implements FitService {
     public BacktestResult runBacktest(
             long fitId, Backtest backtest, @Nullable VarianceMode varianceMode, Consumer<String> warningListener) {
         FitRow fit = getCompleteFit(fitId);
-        AnalysisRequest.Builder request = buildAnalysis(fit, Long.MAX_VALUE);
+        AnalysisRequest.Builder request = buildAnalysis(fit, getRangeEnd(fit));
         request.getBacktestBuilder()
                 .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
                 .setOriginCount(backtest.originCount())
@@ -238,6 +239,14 @@ public final class CatalogFitService implements FitService {
         return blocks.stream().mapToLong(WrittenBlock::getRowCount).sum();
     }
 
+    @Override
+    public boolean hasChangedRows(long fitId) {
+        FitRow fit = getCompleteFit(fitId);
+        return getSourceTable(fit)
+                .getRangesChangedSince(fit.snapshotVersion())
+                .overlaps(new KeyRange(fit.request().series().keyRange().firstKey(), getRangeEnd(fit)));
+    }
+
     private List<FitRow> listSearchFits(CatalogState state, long searchId) {
         return new FitListing(
                         state, new FitFilter(null, state.getSearch(searchId).id()), driver, false)
@@ -263,7 +272,13 @@ public final class CatalogFitService implements FitService {
     }
 
     private AnalysisRequest.Builder buildResidualAnalysis(FitRow fit) {
-        return buildAnalysis(fit, requireNonNull(fit.result()).rows().lastKey());
+        return buildAnalysis(fit, getRangeEnd(fit));
+    }
+
+    /** Returns the fit's {@code time_to}, or without one the time of its last reading. */
+    private static long getRangeEnd(FitRow fit) {
+        long timeTo = fit.request().series().keyRange().lastKey();
+        return timeTo == Long.MAX_VALUE ? requireNonNull(fit.result()).rows().lastKey() : timeTo;
     }
 
     /** Selects the rows from the start of the fit's range to {@code lastKey}. */

@@ -35,7 +35,11 @@ public record FitResult(
 
     /** Returns the model with a residual variance that interpolated rows do not dilute, as prediction intervals need. */
     FittedModel getForecastModel() {
-        return model.withRowCount(Math.max(rows.readingCount(), model.order().getConditioningRowCount() + 1L));
+        return toForecastModel(model, rows.readingCount());
+    }
+
+    static FittedModel toForecastModel(FittedModel model, long readingCount) {
+        return model.withRowCount(Math.max(readingCount, model.order().getConditioningRowCount() + 1L));
     }
 
     /** Returns {@code requestedMode}, or by default the mode of the release that stored this fit. */

@@ -81,4 +81,7 @@ public interface FitService {
      * @return the number of rows
      */
     long writeResiduals(long fitId, Transaction transaction, String tableName);
+
+    /** Returns whether a write that committed before this call may have changed the fit's range since its snapshot. */
+    boolean hasChangedRows(long fitId);
 }

@@ -70,7 +70,10 @@ final class RunningFit implements FitListener {
         try {
             phase = FitPhase.FITTING;
             FittedModel model = series.getPlan().adjustRowCount(estimator.fitOrder(series, order, this));
-            Forecaster.EndState endState = Forecaster.computeEndState(model, series);
+            Forecaster.EndState endState = Forecaster.computeEndState(
+                    FitResult.toForecastModel(
+                            model, series.getPlan().statistics().readingCount()),
+                    series);
             FitResult result = new FitResult(
                     model,
                     RankScores.compute(

@@ -5,8 +5,10 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.TimedSeries;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * Forecasts {@code stepCount} grid times from each of {@code originCount} consecutive origins, with fixed coefficients, and
@@ -35,9 +37,20 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
 
     /** Runs the backtest. The first origin is the last of the first {@code fittedRowCount} readings. */
     public BacktestResult run(FittedModel model, TimedSeries series, long fittedRowCount, VarianceMode varianceMode) {
+        return run(model, series, fittedRowCount, OptionalLong.empty(), varianceMode);
+    }
+
+    /** @param rangeEndKey the end of the fit's range, where the first origin is even if its last readings are missing */
+    public BacktestResult run(
+            FittedModel model,
+            TimedSeries series,
+            long fittedRowCount,
+            OptionalLong rangeEndKey,
+            VarianceMode varianceMode) {
         int period = resolveNaivePeriod(model.order());
         Arguments.checkRowCount("the naive forecast", fittedRowCount, period);
         GridReader reader = new GridReader(series, fittedRowCount);
+        long skippedCount = rangeEndKey.isPresent() ? reader.skipMissingUntil(rangeEndKey.getAsLong()) : 0;
         checkTestedRowCount(reader.countRemaining());
         ModelEquation equation = ModelEquation.of(model);
         ForecastOrigin start = ForecastOrigin.read(model, series, fittedRowCount);
@@ -47,7 +60,12 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         long nextUpdateCount = 0;
         int recentOriginCount = 0;
         int testedCount = originCount * stepCount;
-        filter.limitWork(GapResiduals.OPERATION_COUNT, testedCount);
+        int filteredCount =
+                (int) GapFill.createMarking(Forecaster.getPeriod(model)).getLength(skippedCount);
+        filter.limitWork(GapResiduals.OPERATION_COUNT, filteredCount + testedCount);
+        for (int row = 0; row < filteredCount; row++) {
+            residuals.addResidual(filter.consumeValue(Double.NaN));
+        }
         long updateInterval = Math.max(
                 // The variance of later steps depends on the origin's phase.
                 stepCount > ResidualWindow.MAX_ALL_PHASES_STEP ? 1 : MIN_VARIANCE_UPDATE_INTERVAL,
@@ -55,6 +73,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         NaiveForecast naive = new NaiveForecast(period);
         naive.consumeValues(RecentReadings.read(series, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
                 .values());
+        naive.skipValues(skippedCount);
         double[] variances = equation.computeInnovationVariances(stepCount);
         double quantile = Forecaster.computeQuantile(level);
         Accuracy.Builder modelAccuracy = new Accuracy.Builder();
@@ -117,6 +136,10 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 readings[phase] = Double.isNaN(value) ? readings[phase] : value;
                 phase = (phase + 1) % readings.length;
             }
+        }
+
+        void skipValues(long count) {
+            phase = (int) ((phase + count) % readings.length);
         }
 
         double predictValue(int step) {

@@ -19,6 +19,17 @@ final class GridReader {
         gridIndex = series.hasGaps() ? grid.getIndex(series.readKeys(firstRowIndex - 1, 1)[0]) + 1 : 0;
     }
 
+    /** Skips the grid times up to {@code lastKey}, none of which has a reading, and returns their number. */
+    long skipMissingUntil(long lastKey) {
+        if (!series.hasGaps() || rowIndex == series.getValues().getRowCount()) {
+            return 0;
+        }
+        long nextIndex = grid.getIndex(series.readKeys(rowIndex, 1)[0]);
+        long count = Math.max(0, Math.min(nextIndex, grid.findIndexAfter(lastKey)) - gridIndex);
+        gridIndex += count;
+        return count;
+    }
+
     /** Returns the number of grid times left, up to the last reading. */
     long countRemaining() {
         return series.hasGaps()

@@ -36,6 +36,9 @@ final class ResidualWindow {
 
     static final int BATCH_COUNT = 8;
 
+    /** In units of the pooled variance. Smaller errors are rounding errors, or the decay of an MA term on constant readings. */
+    private static final double MIN_MEAN_SQUARE = 1e-12;
+
     /** The operations for each residual that find the period and the quantiles. */
     private static final int FIXED_OPERATION_COUNT = 256;
 
@@ -129,6 +132,9 @@ final class ResidualWindow {
                     }
                 }
             }
+            if (!endsWithErrors(sums)) {
+                return RecentVariance.POOLED;
+            }
             sample.removeTrend(sums, lastStep - 1);
             samples.add(sample);
             isSignificant |= lastStep <= MAX_TESTED_STEP
@@ -217,8 +223,13 @@ final class ResidualWindow {
         double relativeVariance = Math.max(
                 2.0 * step / squares.length,
                 Math.max(computeRelativeVariance(squares, mean), computeRelativeVariance(batchMeans, mean)));
-        // A window of zeros, as from a stuck meter, is not evidence: it would give an interval of width 0.
-        return mean > 0 && Math.abs(StrictMath.log(mean / expectedMean)) > CRITICAL_VALUE * Math.sqrt(relativeVariance);
+        return endsWithErrors(squares)
+                && Math.abs(StrictMath.log(mean / expectedMean)) > CRITICAL_VALUE * Math.sqrt(relativeVariance);
+    }
+
+    /** A window that ends without errors, as from a stuck meter, is not evidence: it would give an interval of about width 0. */
+    private static boolean endsWithErrors(double[] squares) {
+        return computeMean(squares, squares.length - squares.length / BATCH_COUNT, squares.length) > MIN_MEAN_SQUARE;
     }
 
     private static double computeMean(double[] values, int start, int end) {

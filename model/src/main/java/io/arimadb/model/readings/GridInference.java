@@ -8,6 +8,9 @@ import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,20 +18,34 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Proposes grids from the typical spacing of a sample, and chooses the one that explains the most times. */
 final class GridInference {
     /** A time supports a grid if it is within this fraction of a step from a grid time. */
-    private static final int TOLERANCE_DIVISOR = 8;
+    static final int TOLERANCE_DIVISOR = 8;
 
     /** One weekend without rows is an outage. */
     private static final int MIN_WEEK_COUNT = 3;
 
     private static final int MIN_WEEKDAY_COUNT = 4;
+
+    private static final long MICROS_PER_HOUR = TimeGrid.MICROS_PER_DAY / 24;
+
+    /** Time zones are from 12 hours behind UTC to 14 ahead, in steps of a quarter of an hour. */
+    private static final long MIN_OFFSET = -12 * MICROS_PER_HOUR;
+
+    private static final long MAX_OFFSET = 14 * MICROS_PER_HOUR;
+    private static final long OFFSET_UNIT = MICROS_PER_HOUR / 4;
+
+    /** Zones are equivalent if they agree on this many future clock changes. */
+    private static final int COMPARED_TRANSITION_COUNT = 64;
 
     /** The units to which a jittering interval is rounded, in microseconds and in plain keys. */
     private static final long[] MICROSECOND_UNITS = {
@@ -43,7 +60,11 @@ final class GridInference {
     private final long[] keys;
     private final long[] spacings;
 
-    /** The numbers of times near the grid, of times on it, and of consecutive times one step apart. */
+    /**
+     * The numbers of times near the grid, of times on it, and of consecutive times one step apart.
+     *
+     * @param exactCount 0 if so few are on it that jitter explains them
+     */
     private record Score(TimeGrid grid, int nearCount, int exactCount, int adjacentCount) {
         static final Comparator<Score> ORDER = Comparator.comparingInt(Score::nearCount)
                 .thenComparingInt(Score::exactCount)
@@ -85,6 +106,9 @@ final class GridInference {
         if (keyType == KeyType.TIMESTAMPTZ && scores.stream().noneMatch(score -> score.exactCount == keys.length)) {
             findZone(roundInterval(median)).ifPresent(zoneId -> addScores(scores, zoneId, median));
         }
+        if (keyType == KeyType.TIMESTAMPTZ) {
+            listFixedOffsets(median).forEach(zoneId -> addCalendarScores(scores, zoneId, median));
+        }
         // Of equal scores, the first wins. A grid whose phase moves once still has most times one step apart.
         return scores.stream()
                 .filter(score -> 10 * score.adjacentCount >= spacings.length)
@@ -103,17 +127,73 @@ final class GridInference {
                 .filter(spacing -> canBeMonths(spacing, keyType))
                 .map(spacing -> Math.round((double) spacing / keysPerDay / TimeGrid.DAYS_PER_MONTH))
                 .distinct()
-                .forEach(monthCount -> findTypicalDays(clock, localKeys)
-                        .forEach(day -> scores.add(computeScore(createMonthGrid(clock, localKeys, monthCount, day)))));
-        for (long step :
-                LongStream.of(dominant, roundInterval(median)).distinct().toArray()) {
+                .forEach(monthCount -> {
+                    long timeOfDay = findPhase(localKeys, keysPerDay);
+                    long[] snappedKeys = snapKeys(localKeys, keysPerDay, timeOfDay);
+                    findTypicalDays(clock, snappedKeys)
+                            .forEach(day -> scores.add(
+                                    computeScore(createMonthGrid(clock, snappedKeys, monthCount, day, timeOfDay))));
+                });
+        for (long step : LongStream.concat(listRoundIntervals(median), LongStream.of(roundInterval(median), dominant))
+                .distinct()
+                .toArray()) {
             long phase = findPhase(localKeys, step);
             // It comes first to win a tie, since the sample's windows need not span a weekend.
-            if (keysPerDay > 0 && keysPerDay % step == 0 && countWeekdayWeeks(clock, localKeys) >= MIN_WEEK_COUNT) {
+            if (keysPerDay > 0
+                    && keysPerDay % step == 0
+                    && countWeekdayWeeks(clock, snapKeys(localKeys, step, phase)) >= MIN_WEEK_COUNT) {
                 scores.add(computeScore(new TimeGrid(Kind.WEEKDAYS, step, phase, keysPerDay, 0, zoneId)));
             }
             scores.add(computeScore(new TimeGrid(Kind.FIXED, step, phase, keysPerDay, 0, zoneId)));
         }
+    }
+
+    /** A fixed offset changes only the dates, and so only the grids of weekdays and months. */
+    private void addCalendarScores(List<Score> scores, String zoneId, long median) {
+        List<Score> localScores = new ArrayList<>();
+        addScores(localScores, zoneId, median);
+        localScores.stream().filter(score -> score.grid.kind() != Kind.FIXED).forEach(scores::add);
+    }
+
+    /** Returns the offsets that move months to the next or the previous date, or the end of a weekend to Monday's midnight. */
+    private Stream<String> listFixedOffsets(long median) {
+        LongStream offsets;
+        if (canBeMonths(median, keyType)) {
+            long timeOfDay = findPhase(keys, keysPerDay);
+            offsets = LongStream.of(keysPerDay - timeOfDay, -timeOfDay - MICROS_PER_HOUR);
+        } else {
+            long monday = LocalDate.EPOCH.with(DayOfWeek.MONDAY).toEpochDay() * keysPerDay;
+            long[] distances = sample.windows().stream()
+                    .flatMapToLong(window -> IntStream.range(1, window.length)
+                            .filter(i -> Math.abs(Readings.getDistance(window[i - 1], window[i]) - 11 * keysPerDay / 4)
+                                    < 3 * keysPerDay / 4)
+                            .mapToLong(i -> Math.floorMod(monday - window[i] + keysPerDay, 7 * keysPerDay)))
+                    .map(distance -> Math.ceilDiv(distance, OFFSET_UNIT) * OFFSET_UNIT)
+                    .map(distance -> distance - (distance > 4 * keysPerDay ? 8 : 1) * keysPerDay)
+                    .toArray();
+            offsets = distances.length == 0 ? LongStream.empty() : LongStream.of(findMode(Arrays.stream(distances)));
+        }
+        return offsets.map(
+                        offset -> Math.clamp(Math.ceilDiv(offset, OFFSET_UNIT) * OFFSET_UNIT, MIN_OFFSET, MAX_OFFSET))
+                .filter(offset -> offset != 0)
+                .mapToObj(offset ->
+                        ZoneOffset.ofTotalSeconds((int) (offset / 1_000_000)).getId());
+    }
+
+    /** Moves each time that is near a multiple of {@code step} plus {@code phase} onto it, so that jitter changes no date. */
+    private static long[] snapKeys(long[] localKeys, long step, long phase) {
+        return Arrays.stream(localKeys)
+                .map(key -> {
+                    long offset = getOffset(key, phase, step);
+                    return Math.abs(offset) <= step / TOLERANCE_DIVISOR ? key - offset : key;
+                })
+                .toArray();
+    }
+
+    /** Returns the signed distance of {@code key} from the nearest multiple of {@code step} plus {@code phase}. */
+    private static long getOffset(long key, long phase, long step) {
+        long offset = Math.floorMod(Math.floorMod(key, step) - phase, step);
+        return offset > step / 2 ? offset - step : offset;
     }
 
     /** Returns the number of weeks that have times; 0 if a time is on a weekend, or if they are on few days of the week. */
@@ -141,9 +221,24 @@ final class GridInference {
                 .orElse(mode);
     }
 
+    /**
+     * Returns the mean of the spacings that span no gap, rounded to each unit that changes it by at most 5%, the largest unit first.
+     * The jitter of all but the ends of a run of rows cancels in that mean, whereas gaps raise the median.
+     */
+    private LongStream listRoundIntervals(long median) {
+        double mean = Arrays.stream(spacings)
+                .filter(spacing -> Math.abs(spacing - median) <= median / 2)
+                .asDoubleStream()
+                .average()
+                .orElseThrow();
+        return Arrays.stream(getUnits())
+                .map(unit -> Math.round(mean / unit) * unit)
+                .filter(rounded -> rounded > 0 && Math.abs((double) rounded - mean) <= mean / 20);
+    }
+
     /** Rounds to the largest unit that changes {@code spacing} by at most 5%. */
     private long roundInterval(long spacing) {
-        for (long unit : keysPerDay > 1 ? MICROSECOND_UNITS : INTEGER_UNITS) {
+        for (long unit : getUnits()) {
             long rounded = Math.round((double) spacing / unit) * unit;
             if (rounded > 0 && Math.abs(rounded - spacing) <= Math.min(spacing, unit) / 20) {
                 return rounded;
@@ -152,16 +247,40 @@ final class GridInference {
         return spacing;
     }
 
-    /** Returns the most frequent remainder. If the times jitter so that none dominates, it is rounded. */
-    private static long findPhase(long[] localKeys, long step) {
+    private long[] getUnits() {
+        return keysPerDay > 1 ? MICROSECOND_UNITS : INTEGER_UNITS;
+    }
+
+    /**
+     * Returns the most frequent remainder. If the times jitter so that none dominates, it is the roundest one among them or shortly
+     * before them, since readings are more often late than early.
+     */
+    private long findPhase(long[] localKeys, long step) {
         long[] remainders =
                 Arrays.stream(localKeys).map(key -> Math.floorMod(key, step)).toArray();
         long mode = findMode(Arrays.stream(remainders));
-        long unit = step / 12;
-        if (unit == 0 || 4 * countEqual(remainders, mode) > remainders.length) {
+        long binWidth = step / 12;
+        if (binWidth == 0 || 4 * countEqual(remainders, mode) > remainders.length) {
             return mode;
         }
-        return findMode(Arrays.stream(remainders).map(remainder -> Math.round((double) remainder / unit) % 12 * unit));
+        long center = findMode(
+                Arrays.stream(remainders).map(remainder -> Math.round((double) remainder / binWidth) % 12 * binWidth));
+        long[] cluster = Arrays.stream(remainders)
+                .map(remainder -> getOffset(remainder, center, step))
+                .filter(offset -> Math.abs(offset) <= step / 4)
+                .map(offset -> center + offset)
+                .sorted()
+                .toArray();
+        long median = cluster[cluster.length / 2];
+        long first = cluster[cluster.length / 10];
+        long last = cluster[cluster.length - 1 - cluster.length / 10];
+        long phase = LongStream.concat(LongStream.of(step), Arrays.stream(getUnits()))
+                .filter(unit -> step % unit == 0)
+                .map(unit -> Math.round((double) median / unit) * unit)
+                .filter(rounded -> rounded >= first - (last - first) / 2 && rounded <= last)
+                .findFirst()
+                .orElse(median);
+        return Math.floorMod(phase, step);
     }
 
     /** Returns the most frequent day of the month, and the median, which is nearer to dates that jitter. */
@@ -174,7 +293,7 @@ final class GridInference {
                 .distinct();
     }
 
-    private TimeGrid createMonthGrid(TimeGrid clock, long[] localKeys, long monthCount, long day) {
+    private TimeGrid createMonthGrid(TimeGrid clock, long[] localKeys, long monthCount, long day, long timeOfDay) {
         List<LocalDate> dates =
                 Arrays.stream(localKeys).mapToObj(clock::getDate).toList();
         long dayCount =
@@ -187,7 +306,7 @@ final class GridInference {
                 monthCount,
                 findMode(Arrays.stream(localKeys).map(key -> Math.floorMod(clock.getMonth(key), monthCount))),
                 keysPerDay,
-                (endCount >= dayCount ? 30 : day - 1) * keysPerDay + findPhase(localKeys, keysPerDay),
+                (endCount >= dayCount ? 30 : day - 1) * keysPerDay + timeOfDay,
                 clock.zoneId());
     }
 
@@ -206,12 +325,12 @@ final class GridInference {
                 previousIndex = index;
             }
         }
-        return new Score(grid, nearCount, exactCount, adjacentCount);
+        return new Score(grid, nearCount, 4 * exactCount > keys.length ? exactCount : 0, adjacentCount);
     }
 
     /**
      * Finds a time zone on whose clock more times share a phase than in UTC, since a timestamptz does not store its zone.
-     * Of several, it prefers those in which that phase is midnight, and then the next clock change that most have.
+     * Of several, it prefers those in which that phase is midnight, and then the future clock changes that most have.
      */
     private Optional<String> findZone(long interval) {
         long period = Math.min(interval, keysPerDay);
@@ -228,7 +347,7 @@ final class GridInference {
             return Optional.empty();
         }
         return zonesByRank.getOrDefault(bestRank, List.of()).stream()
-                .collect(Collectors.groupingBy(this::describeNextTransition, LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(this::listNextTransitions, LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
                 .max(Comparator.comparingInt(List::size))
@@ -245,8 +364,14 @@ final class GridInference {
         return 2 * countEqual(phases, mode) + (mode == 0 ? 1 : 0);
     }
 
-    private String describeNextTransition(String zoneId) {
-        return String.valueOf(ZoneId.of(zoneId).getRules().nextTransition(TimeGrid.toInstant(keys[keys.length - 1])));
+    private List<ZoneOffsetTransition> listNextTransitions(String zoneId) {
+        ZoneRules rules = ZoneId.of(zoneId).getRules();
+        return Stream.iterate(
+                        rules.nextTransition(TimeGrid.toInstant(keys[keys.length - 1])),
+                        Objects::nonNull,
+                        transition -> rules.nextTransition(transition.getInstant()))
+                .limit(COMPARED_TRANSITION_COUNT)
+                .toList();
     }
 
     /** Prefers a name from the region that has the most of these equivalent zones. */

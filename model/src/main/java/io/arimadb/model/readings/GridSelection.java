@@ -110,7 +110,8 @@ public record GridSelection(
             long nextRowKey = getKey(rows, i + 1);
             if (spacing != grid.getNominalStep()
                     && spacing == Readings.getDistance(key, nextRowKey)
-                    && grid.getIndex(nextRowKey) - grid.getIndex(key - spacing) != 2) {
+                    && (grid.getIndex(nextRowKey) - grid.getIndex(key - spacing) != 2
+                            || Math.abs(spacing - grid.getNominalStep()) > getTolerance())) {
                 runs = runs.append(SpacingRuns.createWithoutRuns(i - runs.rowCount()))
                         .append(SpacingRuns.createRow(key - spacing, spacing));
             }
@@ -118,7 +119,11 @@ public record GridSelection(
         return runs.append(SpacingRuns.createWithoutRuns(rows.getCount() - runs.rowCount()));
     }
 
-    /** A row that closely follows one of the previous grid time is a finer reading, and not an early one. */
+    private long getTolerance() {
+        return grid.getNominalStep() / GridInference.TOLERANCE_DIVISOR;
+    }
+
+    /** A row far from its grid time that closely follows one of the previous grid time is a finer reading, and not an early one. */
     private boolean isKept(KeyRuns.Cursor rows, int row, long index) {
         long key = rows.getKey(row);
         long deviation = grid.getDeviation(key, index);
@@ -129,7 +134,7 @@ public record GridSelection(
             long other = getKey(rows, row - 1);
             if (grid.getIndex(other) == index
                     ? grid.getDeviation(other, index) <= deviation
-                    : Readings.getDistance(other, key) < grid.getNominalStep() / 2) {
+                    : deviation > getTolerance() && Readings.getDistance(other, key) < grid.getNominalStep() / 2) {
                 return false;
             }
         }

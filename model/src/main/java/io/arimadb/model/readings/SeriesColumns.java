@@ -1,5 +1,7 @@
 package io.arimadb.model.readings;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongFunction;
 
@@ -59,7 +61,11 @@ public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, 
             case MONTHS ->
                 grid.step() % 12 == 0 ? formatCount(grid.step() / 12, "year") : formatCount(grid.step(), "month");
         };
-        return grid.zoneId().isEmpty() ? interval : interval + ", with the clock changes of " + grid.zoneId();
+        if (grid.zoneId().isEmpty()) {
+            return interval;
+        }
+        boolean isFixed = ZoneId.of(grid.zoneId()) instanceof ZoneOffset;
+        return interval + (isFixed ? ", at UTC" : ", with the clock changes of ") + grid.zoneId();
     }
 
     static String formatCount(long count, String noun) {

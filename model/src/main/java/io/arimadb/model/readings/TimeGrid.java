@@ -60,6 +60,12 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return -offset > (step - 1) / 2 ? index - 1 : index;
     }
 
+    /** Returns the index of the first grid time after {@code key}. */
+    public long findIndexAfter(long key) {
+        long index = getIndex(key);
+        return getKey(index) > key ? index : index + 1;
+    }
+
     /** Returns whether successive grid times are always {@code step} keys apart. */
     boolean isEquallySpaced() {
         return kind == Kind.FIXED && zoneId.isEmpty();

@@ -61,10 +61,14 @@ class ScheduleTest {
                 .mapToLong(row -> keys[row])
                 .toArray();
 
-        Schedule schedule = ScheduleInference.inferSchedule(toSeries(fittedKeys, keyType, OnGap.CONSECUTIVE));
+        TimedSeries series = toSeries(fittedKeys, keyType, OnGap.CONSECUTIVE);
+        Schedule schedule = ScheduleInference.inferSchedule(series);
 
+        // Rows on all times of the weekdays have a grid of their own, and need no schedule.
         assertThat(IntStream.rangeClosed(1, stepCount)
-                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .mapToLong(step -> schedule == null
+                                ? series.getPlan().grid().getKeyAfter(keys[rowCount - 1], step)
+                                : schedule.getKeyAfter(keys[rowCount - 1], step))
                         .toArray())
                 .isEqualTo(Arrays.copyOfRange(keys, rowCount, rowCount + stepCount));
     }

@@ -35,6 +35,7 @@ class TimeGridTest {
         ZonedDateTime berlin = START.atStartOfDay(ZoneId.of("Europe/Berlin"));
         ZonedDateTime sydney = START.atStartOfDay(ZoneId.of("Australia/Sydney"));
         ZonedDateTime chicago = START.atTime(9, 0).atZone(ZoneId.of("America/Chicago"));
+        ZoneId brisbane = ZoneId.of("Australia/Brisbane");
         LocalDate longAgo = LocalDate.of(1901, 3, 30);
         return Stream.of(
                 createCase("1 month", KeyType.DATE, i -> START.plusMonths(i).toEpochDay()),
@@ -69,6 +70,26 @@ class TimeGridTest {
                         "1 day, Monday to Friday, with the clock changes",
                         KeyType.TIMESTAMPTZ,
                         i -> toKey(weekdays.get(i).atStartOfDay(berlin.getZone()))),
+                createCase(
+                        "1 day, Monday to Friday, at UTC+10:00",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(weekdays.get(i).atStartOfDay(brisbane))),
+                createCase(
+                        "6 hours, Monday to Friday, at UTC+10:00",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(weekdays.get(i / 4).atStartOfDay(brisbane).plusHours(i % 4 * 6L))),
+                createCase(
+                        "1 day, Monday to Friday, at UTC-",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(weekdays.get(i).atTime(22, 0).atZone(ZoneId.of("America/Lima")))),
+                createCase(
+                        "1 month, at UTC+10:00",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(START.plusMonths(i).minusDays(1).atStartOfDay(brisbane))),
+                createCase(
+                        "1 month, with the clock changes",
+                        KeyType.TIMESTAMPTZ,
+                        i -> toKey(chicago.minusYears(12).plusMonths(i))),
                 createCase("30 minutes", KeyType.TIMESTAMPTZ, i -> toKey(berlin.plus(Duration.ofMinutes(30L * i)))),
                 createCase("7", KeyType.INTEGER, i -> 7L * i - 100));
     }
@@ -90,6 +111,59 @@ class TimeGridTest {
                         .mapToLong(step -> plan.grid().getKeyAfter(keys[117], step))
                         .toArray())
                 .containsExactly(IntStream.range(120, 190).mapToLong(calendar).toArray());
+    }
+
+    static Stream<Arguments> listJitteringCalendars() {
+        long[] weekdays = listWeekdayKeys(200, 24 * HOUR);
+        long start = START.toEpochDay() * 24 * HOUR;
+        IntToLongFunction monthEnds = i -> START.plusMonths(i).toEpochDay() * 24 * HOUR - MINUTE;
+        return Stream.of(
+                Arguments.of("30 minutes", -120, 120, 17_520, (IntToLongFunction) i -> start + i * 30 * MINUTE),
+                Arguments.of("30 minutes", -30, 30, 300, (IntToLongFunction) i -> start + i * 30 * MINUTE),
+                Arguments.of("1 day", 0, 20, 800, (IntToLongFunction) i -> start + (24L * i + 7) * HOUR),
+                Arguments.of("1 day, Monday to Friday", 0, 20, 800, (IntToLongFunction) i -> weekdays[i] + 7 * HOUR),
+                Arguments.of("1 day, Monday to Friday", -20, 20, 800, (IntToLongFunction) i -> weekdays[i]),
+                Arguments.of("1 month", 0, 20, 80, monthEnds));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listJitteringCalendars")
+    void continuesTheCalendarThroughJitterAndGaps(
+            String interval, int minDelay, int maxDelay, int count, IntToLongFunction calendar) {
+        for (int seed = 1; seed <= 12; seed++) {
+            Random random = new Random(seed);
+            long[] keys = IntStream.range(0, count)
+                    .filter(i -> i == 0 || i == count - 1 || random.nextDouble() > 0.05)
+                    .mapToLong(i -> calendar.applyAsLong(i) + random.nextLong(minDelay, maxDelay + 1) * 1_000_000)
+                    .toArray();
+
+            SeriesPlan plan = toSeries(keys, KeyType.TIMESTAMP, OnGap.IGNORE).plan();
+
+            assertThat(plan.columns().formatInterval(plan.grid())).isEqualTo(interval);
+            assertThat(plan.statistics().missingCount()).isEqualTo(count - keys.length);
+            assertThat(plan.grid().getKeyAfter(keys[keys.length - 1], 7)).isEqualTo(calendar.applyAsLong(count + 6));
+        }
+    }
+
+    @Test
+    void earlyRowAfterAnExtraRowKeepsItsGridTime() {
+        long[] keys = LongStream.concat(
+                        LongStream.range(0, 500).map(i -> (30 * i - (i == 101 ? 2 : 0)) * MINUTE),
+                        LongStream.of(3014 * MINUTE))
+                .sorted()
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR).values()).hasSize(500);
+    }
+
+    @Test
+    void namesAChangeToAnIntervalThatDoesNotDivideTheGrid() {
+        long[] keys = LongStream.range(0, 4000)
+                .map(i -> (i < 3000 ? 15 * i : 15_000 + 10 * i) * MINUTE)
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.IGNORE).plan().warning())
+                .contains("it is mostly 15 minutes, but 10 minutes");
     }
 
     @Test

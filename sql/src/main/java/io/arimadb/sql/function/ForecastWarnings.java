@@ -1,5 +1,7 @@
 package io.arimadb.sql.function;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.Forecast;
@@ -36,7 +38,21 @@ final class ForecastWarnings {
         }
         long firstKey = forecast.getKey(forecast.steps().getFirst());
         long lastKey = fromNewestRows ? Long.MAX_VALUE : fittedRange.lastKey();
-        long nullCount = firstKey > lastKey ? 0 : countNulls(tables, table, fit, new KeyRange(firstKey, lastKey));
+        long nullCount;
+        try {
+            nullCount = firstKey > lastKey ? 0 : countNulls(tables, table, fit, new KeyRange(firstKey, lastKey));
+        } catch (ArimadbException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            // A stored model forecasts without its table.
+            return Optional.of(
+                    "column \"%s\" may end in missing readings (NULL), since the forecast starts after its last value, at time %s; %s"
+                            .formatted(
+                                    fit.request().series().valueColumn(),
+                                    forecast.timeColumnType().formatKey(firstKey),
+                                    e.getMessage()));
+        }
         return nullCount == 0
                 ? Optional.empty()
                 : Optional.of(

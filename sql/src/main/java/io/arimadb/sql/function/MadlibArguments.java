@@ -65,7 +65,9 @@ final class MadlibArguments {
                 "include_mean",
                 includeMean,
                 "initial_values",
-                "zero");
+                "zero",
+                "on_gap",
+                "consecutive");
         return SearchArguments.createRequest(
                 new FunctionCall(call.scope(), arguments),
                 Order.of(orders.get(0), orders.get(1), orders.get(2)).toString());

@@ -87,6 +87,13 @@ final class MadlibFunctions {
                 createSummaryColumns(model, MadlibArguments.getIdentifier(call, "timestamp_column")),
                 fit);
         scope.getFits().writeResiduals(fit.fitId(), transaction, residualTable);
+        // The residuals are those of the current rows.
+        if (scope.getFits().hasChangedRows(fit.fitId())) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "the rows of input_table \"%s\" changed during madlib.arima_train; repeat the call"
+                            .formatted(request.series().tableName()));
+        }
         return VOID_RESULT;
     }
 

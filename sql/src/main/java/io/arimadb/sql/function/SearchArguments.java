@@ -13,6 +13,7 @@ import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.type.ColumnTypes;
@@ -20,6 +21,7 @@ import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import java.time.ZoneId;
 import java.util.Optional;
 
 /** The parameters that select a series and configure a search. */
@@ -111,7 +113,7 @@ final class SearchArguments {
         return call.findArgument(name, String.class).map(text -> {
             Optional<ColumnType> originalType = findOriginalTimeType(call);
             if (originalType.isPresent()) {
-                return parseKey(call, originalType.get(), text);
+                return parseKey(call, name, originalType.get(), text);
             }
             Column column = call.scope()
                     .getTables()
@@ -119,7 +121,7 @@ final class SearchArguments {
                     .schema()
                     .getTimeColumn();
             try {
-                return parseKey(call, column.type(), text);
+                return parseKey(call, name, column.type(), text);
             } catch (ArimadbException e) {
                 throw new ArimadbException(
                         e.getCode(),
@@ -139,8 +141,13 @@ final class SearchArguments {
                 .map(searchId -> fits.getSearchFits(searchId).getFirst().timeColumnType());
     }
 
-    private static long parseKey(FunctionCall call, ColumnType timeType, String text) {
-        return ColumnTypes.toKey(ColumnTypes.toPgType(timeType)
-                .parseText(text, call.scope().getContext().getTimeZone()));
+    /** A date stands for its midnight, so a {@code time_from} later in that day excludes it. */
+    private static long parseKey(FunctionCall call, String name, ColumnType timeType, String text) {
+        ZoneId timeZone = call.scope().getContext().getTimeZone();
+        long key = ColumnTypes.toKey(ColumnTypes.toPgType(timeType).parseText(text, timeZone));
+        boolean isAfterMidnight = timeType == ColumnType.DATE
+                && name.equals(TIME_FROM.name())
+                && ColumnTypes.toKey(PgType.TIMESTAMP.parseText(text, timeZone)) > key * TimeGrid.MICROS_PER_DAY;
+        return isAfterMidnight ? key + 1 : key;
     }
 }

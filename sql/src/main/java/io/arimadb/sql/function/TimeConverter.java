@@ -18,6 +18,10 @@ record TimeConverter(ColumnType keyType, ZoneId timeZone) {
         if (columnType != timeType && columnType != PgType.TEXT) {
             throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
+        if (keyType.isInteger()) {
+            return Casts.castValue(
+                    Casts.castValue(key, PgType.INT8, timeType, timeZone), timeType, columnType, timeZone);
+        }
         ColumnVector keys = new ColumnVector(keyType);
         keys.appendLong(key);
         return Casts.castValue(requireNonNull(ColumnTypes.getValue(keys, 0)), timeType, columnType, timeZone);
