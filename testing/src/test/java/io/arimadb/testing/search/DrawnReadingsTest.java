@@ -34,7 +34,7 @@ class DrawnReadingsTest {
         try (var cluster = ProcessCluster.start(1, 2, chunkRows);
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
-            assertSequentialFits(session, readings, chunkRows);
+            assertSequentialFits(session, readings);
 
             // The first reading of a chunk, which the previous chunk's draws read, and one that moves every earlier
             // row.
@@ -43,7 +43,7 @@ class DrawnReadingsTest {
                 readings.values()[index] += 40;
                 session.execute("DELETE FROM %s WHERE ts = " + key);
                 session.execute("INSERT INTO %s VALUES (" + key + ", " + readings.values()[index] + ")");
-                assertSequentialFits(session, readings, chunkRows);
+                assertSequentialFits(session, readings);
             }
         }
     }
@@ -63,12 +63,11 @@ class DrawnReadingsTest {
         try (var cluster = ProcessCluster.start(1, 2, chunkRows);
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
-            assertSequentialFits(session, readings, chunkRows);
+            assertSequentialFits(session, readings);
         }
     }
 
-    private static void assertSequentialFits(SearchSession session, Readings readings, int chunkRows)
-            throws SQLException {
+    private static void assertSequentialFits(SearchSession session, Readings readings) throws SQLException {
         for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,1,0)[12]", "include_mean => true")) {
             Order order = Order.parse(fit.model());
             Readings.Series series = readings.toSeries(
