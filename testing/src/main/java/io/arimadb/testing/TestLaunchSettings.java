@@ -13,4 +13,9 @@ public class TestLaunchSettings implements LaunchSettings {
     public int getCoreCount() {
         return Math.min(4, Runtime.getRuntime().availableProcessors());
     }
+
+    @Override
+    public boolean authenticatesNodes() {
+        return false;
+    }
 }

@@ -189,6 +189,7 @@ public final class Worker implements AutoCloseable {
                         .setMemoryUsedBytes(chunkStore.getUsedBytes() / segmentCount)
                         .setDiskBudgetBytes(diskBudgetBytes)
                         .setDiskUsedBytes(blockStore.getUsedBytes(index))
+                        .setIndexUsedRatio(blockStore.getIndexUsedRatio())
                         .build())
                 .toList();
     }

@@ -2,6 +2,7 @@ package io.arimadb.cli.cluster;
 
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.cli.client.UsageException;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.worker.membership.IdentityFile;
 import java.io.IOException;
@@ -70,6 +71,7 @@ public final class ClusterCommand {
             name = "start",
             description = "Creates the cluster or restarts its stopped processes, and returns once SQL works.")
     void startCluster(@Mixin Directory directory, @Mixin Topology topology) throws IOException {
+        UsageException.checkOptions(topology::toOptions);
         LocalCluster cluster =
                 LocalCluster.configure(directory.path, topology.toOptions(), LaunchSettings.DEFAULT, false);
         for (LocalNode worker : cluster.start()) {

@@ -28,6 +28,11 @@ public interface LaunchSettings {
         return boundPort;
     }
 
+    /** Returns whether the processes use mutual TLS between them. A proxy that reads their calls needs plaintext. */
+    default boolean authenticatesNodes() {
+        return true;
+    }
+
     /** Returns the class path of the processes, which may be that of another installation. */
     default String getClassPath() {
         return System.getProperty("java.class.path");

@@ -5,40 +5,60 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.cli.client.Endpoint;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.server.Certificates;
 import io.arimadb.cli.server.Health;
 import io.arimadb.cli.server.PrivateFiles;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.TlsFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import org.bouncycastle.operator.OperatorCreationException;
 
 /** A cluster whose processes run on this machine, listen on loopback and keep their files in one directory. */
 public final class LocalCluster {
     public static final String HOST = "127.0.0.1";
 
     private static final String PASSWORD_FILE_NAME = "password";
+    private static final String TLS_DIRECTORY_NAME = "node-tls";
+    private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(100 * 365);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
     private final Path directory;
     private final String password;
+    private final boolean authenticatesNodes;
     private final List<LocalNode> nodes;
 
     private LocalCluster(Path clusterDirectory, ClusterSpec spec, LaunchSettings settings, boolean temporary)
             throws IOException {
         Path realDirectory = clusterDirectory.toRealPath();
         Path passwordFile = realDirectory.resolve(PASSWORD_FILE_NAME);
-        NodeCommands commands = new NodeCommands(spec, settings, passwordFile, temporary);
+        NodeCommands commands =
+                new NodeCommands(spec, settings, passwordFile, realDirectory.resolve(TLS_DIRECTORY_NAME), temporary);
+        authenticatesNodes = settings.authenticatesNodes();
         directory = realDirectory;
         password = Files.readString(passwordFile).strip();
         nodes = spec.nodes().stream()
                 .map(node -> new LocalNode(realDirectory, node, commands))
                 .toList();
+    }
+
+    /** Returns the certificates of the local cluster to which {@code dataDirectory} of a process belongs. */
+    public static Optional<Path> findTlsDirectory(Path dataDirectory) {
+        return Optional.ofNullable(dataDirectory.toAbsolutePath().normalize().getParent())
+                .filter(ClusterSpec::exists)
+                .map(parent -> parent.resolve(TLS_DIRECTORY_NAME))
+                .filter(Files::isDirectory);
     }
 
     /** Opens an existing cluster. */
@@ -60,7 +80,10 @@ public final class LocalCluster {
                 spec = options.updateSpec(ClusterSpec.read(directory), ports);
             } else {
                 spec = options.createSpec(ports);
-                PrivateFiles.write(directory.resolve(PASSWORD_FILE_NAME), generatePassword() + "\n");
+                checkCoversNodeDirectories(spec, directory);
+                if (Files.notExists(directory.resolve(PASSWORD_FILE_NAME))) {
+                    PrivateFiles.write(directory.resolve(PASSWORD_FILE_NAME), generatePassword() + "\n");
+                }
             }
             spec.write(directory);
             LocalCluster cluster = new LocalCluster(directory, spec, settings, temporary);
@@ -76,6 +99,9 @@ public final class LocalCluster {
      */
     public List<LocalNode> start() throws IOException {
         try (var _ = DirectoryLock.acquire(directory)) {
+            if (authenticatesNodes && Files.notExists(directory.resolve(TLS_DIRECTORY_NAME))) {
+                createCertificates();
+            }
             nodes.forEach(LocalNode::launch);
         }
         List<LocalNode> decommissionedWorkers = new ArrayList<>();
@@ -145,6 +171,34 @@ public final class LocalCluster {
     public Endpoint getEndpoint() {
         String addresses = getSqlPorts().stream().map(port -> HOST + ":" + port).collect(joining(","));
         return Endpoint.of(addresses, Endpoint.ADMINISTRATOR, password);
+    }
+
+    private void createCertificates() throws IOException {
+        if (nodes.stream().anyMatch(LocalNode::isRunning)) {
+            throw new InvalidInputException(
+                    "%s lacks %s, so its running processes could not talk to new ones; run 'arimadb cluster stop' first",
+                    directory, TLS_DIRECTORY_NAME);
+        }
+        Path temporaryDirectory = Files.createTempDirectory(directory, TLS_DIRECTORY_NAME + ".");
+        try {
+            Certificates.createFiles(new TlsFiles(temporaryDirectory), List.of(HOST), CERTIFICATE_VALIDITY);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot create the cluster's certificates: " + e.getMessage(), e);
+        }
+        MessageFile.publishFile(temporaryDirectory, directory.resolve(TLS_DIRECTORY_NAME));
+    }
+
+    /** A directory that has lost its configuration must not continue with only some of its nodes. */
+    private static void checkCoversNodeDirectories(ClusterSpec spec, Path directory) {
+        for (Role role : Role.values()) {
+            Path next =
+                    directory.resolve(role.getName() + "-" + spec.getNodes(role).size());
+            if (Files.exists(next)) {
+                throw new InvalidInputException(
+                        "%s exists, but the cluster's configuration is missing; pass the options that created the cluster, including --%ss",
+                        next, role.getName());
+            }
+        }
     }
 
     /** Throws if any process has exited, since {@code node} may be waiting for it. */

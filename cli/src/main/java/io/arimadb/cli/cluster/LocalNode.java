@@ -3,6 +3,7 @@ package io.arimadb.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import io.arimadb.cli.server.PrivateFiles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.CrashHistory;
@@ -48,7 +49,7 @@ public final class LocalNode {
         return clusterDirectory.resolve(spec.getName() + ".log");
     }
 
-    /** Returns the running process. Its arguments distinguish it from a zombie or from a process that reuses the pid. */
+    /** Returns the running process. Its arguments or its log distinguish it from a zombie or from a process that reuses the pid. */
     public Optional<ProcessHandle> findProcess() {
         Process process = child;
         if (process != null && process.isAlive()) {
@@ -57,7 +58,8 @@ public final class LocalNode {
         return Optional.ofNullable(Longs.tryParse(readText(getPidFile()).strip()))
                 .flatMap(ProcessHandle::of)
                 .filter(handle ->
-                        List.of(handle.info().arguments().orElse(new String[0])).contains(getDataDirectoryOption()));
+                        List.of(handle.info().arguments().orElse(new String[0])).contains(getDataDirectoryOption())
+                                || writesToLog(handle));
     }
 
     public boolean isRunning() {
@@ -88,6 +90,7 @@ public final class LocalNode {
             Process process = builder.start();
             child = process;
             Files.writeString(getPidFile(), process.pid() + "\n");
+            PrivateFiles.restrictAccess(getLogFile());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -117,6 +120,17 @@ public final class LocalNode {
         return new ArimadbException(
                 ErrorCode.UNAVAILABLE,
                 "%s %s. %s ends with:%n%s".formatted(spec.getName(), problem, getLogFile(), tail));
+    }
+
+    /** Holds also after the cluster's directory was renamed, on a system that has /proc. */
+    private boolean writesToLog(ProcessHandle process) {
+        try {
+            return Files.isSameFile(Path.of("/proc/" + process.pid() + "/fd/1"), getLogFile())
+                    && List.of(process.info().arguments().orElse(new String[0]))
+                            .contains("--rpc-port=" + spec.rpcPort());
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** A killed process closes its sockets a moment after it stops being visible as running. */

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param temporary whether the processes exit when this process does
  */
-record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordFile, boolean temporary) {
+record NodeCommands(
+        ClusterSpec cluster, LaunchSettings settings, Path passwordFile, Path tlsDirectory, boolean temporary) {
     private static final long MIN_PROCESS_MEMORY_BYTES = 1L << 30;
 
     List<String> buildCommand(NodeSpec node) throws IOException {
@@ -34,6 +35,9 @@ record NodeCommands(ClusterSpec cluster, LaunchSettings settings, Path passwordF
         command.add("--http-port=" + node.httpPort());
         command.add("--coordinators=" + getCoordinatorAddresses(node, NodeSpec::rpcPort));
         command.addAll(node.role() == Role.COORDINATOR ? getCoordinatorOptions(node) : getWorkerOptions(node));
+        if (settings.authenticatesNodes()) {
+            command.addAll(List.of("--tls-dir=" + tlsDirectory, "--plaintext-clients"));
+        }
         if (temporary) {
             command.add("--parent-pid=" + ProcessHandle.current().pid());
         }

@@ -37,7 +37,7 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Creates a cluster's certificates. The authority's key is discarded, so nobody can issue further certificates. */
-final class Certificates {
+public final class Certificates {
     private static final X500Name AUTHORITY_NAME = new X500Name("CN=arimadb certificate authority");
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
@@ -49,7 +49,7 @@ final class Certificates {
         this.validity = validity;
     }
 
-    static void createFiles(TlsFiles files, List<String> hosts, Duration validity)
+    public static void createFiles(TlsFiles files, List<String> hosts, Duration validity)
             throws IOException, GeneralSecurityException, OperatorCreationException {
         Certificates authority = new Certificates(validity);
         KeyPair nodeKeys = generateKeys();

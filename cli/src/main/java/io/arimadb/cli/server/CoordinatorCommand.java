@@ -110,8 +110,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
         CoordinatorConfig config = createConfig();
         return node.runNode(httpPort, () -> {
             Coordinator coordinator = Coordinator.start(config);
-            SqlServer sqlServer =
-                    SqlServer.start(coordinator, new SqlServerConfig(config.bindHost(), sqlPort, config.tls()));
+            SqlServer sqlServer = SqlServer.start(
+                    coordinator, new SqlServerConfig(config.bindHost(), sqlPort, node.getClientTlsFiles()));
             String description = "coordinator " + index + " with SQL on " + new NodeAddress(config.bindHost(), sqlPort);
             return new NodeOptions.RunningNode(
                     description,

@@ -69,6 +69,10 @@ final class NodeOptions {
     @Nullable
     String bindHost;
 
+    /** For a local cluster, whose SQL clients and monitoring need no certificate. */
+    @Option(names = "--plaintext-clients", hidden = true)
+    boolean hasPlaintextClients;
+
     /** Makes the processes of a temporary cluster exit even if their launcher is killed. */
     @Option(names = "--parent-pid", hidden = true)
     long parentPid;
@@ -81,9 +85,9 @@ final class NodeOptions {
 
     String getBindHost() throws UnknownHostException {
         if (bindHost == null) {
-            return tlsDirectory == null ? "127.0.0.1" : "0.0.0.0";
+            return tlsDirectory == null || hasPlaintextClients ? "127.0.0.1" : "0.0.0.0";
         }
-        if (tlsDirectory == null
+        if ((tlsDirectory == null || hasPlaintextClients)
                 && !Arrays.stream(InetAddress.getAllByName(bindHost)).allMatch(InetAddress::isLoopbackAddress)) {
             throw new InvalidInputException(
                     "--bind %s listens beyond loopback, which requires --tls-dir; create that directory with 'arimadb certs create'",
@@ -107,13 +111,19 @@ final class NodeOptions {
         return files;
     }
 
+    @Nullable
+    TlsFiles getClientTlsFiles() {
+        return hasPlaintextClients ? null : getTlsFiles();
+    }
+
     /** Starts a node and serves its metrics and health until the process is terminated. Returns the exit code. */
     int runNode(int httpPort, Callable<RunningNode> starter) throws Exception {
         if (parentPid != 0) {
             Thread.ofPlatform().daemon().name("parent-monitor").start(this::haltAfterParentExit);
         }
-        MonitoringServer monitoring = new MonitoringServer(getBindHost(), httpPort, getTlsFiles());
+        MonitoringServer monitoring = new MonitoringServer(getBindHost(), httpPort, getClientTlsFiles());
         RunningNode node = starter.call();
+        PrivateFiles.restrictData(dataDirectory);
         monitoring.setHealthCheck(node.healthCheck);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node)));
         LOG.info(

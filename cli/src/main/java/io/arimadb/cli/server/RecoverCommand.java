@@ -1,5 +1,6 @@
 package io.arimadb.cli.server;
 
+import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.OfflineRecovery;
 import io.arimadb.coordinator.recovery.LossReport;
@@ -30,7 +31,7 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--tls-dir",
             paramLabel = "DIR",
-            description = "The coordinator's certificates, to reach the workers.")
+            description = "The coordinator's certificates, to reach the workers (default: a local cluster's).")
     @Nullable
     Path tlsDirectory;
 
@@ -39,6 +40,9 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (tlsDirectory == null) {
+            tlsDirectory = LocalCluster.findTlsDirectory(dataDirectory).orElse(null);
+        }
         try (OfflineRecovery recovery = OfflineRecovery.open(dataDirectory)) {
             CatalogState survivor = recovery.getSurvivingState();
             WorkerSurvey survey =

@@ -26,7 +26,7 @@ final class BlockReleaser {
 
     static final Duration MAX_RETENTION = Duration.ofDays(7);
 
-    /** Retention ends when a worker's free space falls below this fraction of the space that its blocks use. */
+    /** Retention ends when a worker's free space, on disk or in its index, falls below this fraction of what its blocks use. */
     private static final double MIN_FREE_SPACE_RATIO = 0.25;
 
     private static final int MAX_BLOCKS_PER_RECORD = 10_000;
@@ -84,6 +84,9 @@ final class BlockReleaser {
         long usedBytes = worker.segments().stream()
                 .mapToLong(SegmentUsage::getDiskUsedBytes)
                 .sum();
-        return worker.getFreeDiskBytes() < MIN_FREE_SPACE_RATIO * usedBytes;
+        return worker.getFreeDiskBytes() < MIN_FREE_SPACE_RATIO * usedBytes
+                || worker.segments().stream()
+                        .map(SegmentUsage::getIndexUsedRatio)
+                        .anyMatch(used -> 1 - used < MIN_FREE_SPACE_RATIO * used);
     }
 }

@@ -207,6 +207,11 @@ public final class BlockStore implements AutoCloseable {
         indexReservation.close();
     }
 
+    /** Returns the number of blocks as a fraction of their limit. */
+    public double getIndexUsedRatio() {
+        return (double) files.size() / maxBlockCount;
+    }
+
     /** Deletions are not synced, so after a power loss two segments can hold the same block. */
     private void recoverFile(BlockId id, BlockDirectory directory) throws IOException {
         if (verify(id)) {
