@@ -43,10 +43,7 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
             }
             for (int index : matches) {
                 ResultColumn column = sourceColumns.get(index);
-                columns.add(
-                        expression.hasClass("STAR")
-                                ? column
-                                : new ResultColumn(expression.getText("alias"), column.type()));
+                columns.add(expression.hasClass("STAR") ? column : column.withName(expression.getText("alias")));
                 columnIndexes.add(index);
             }
         }
