@@ -12,6 +12,7 @@ import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Optional;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -45,6 +46,13 @@ final class DiskHistoryStore {
             history.setClusterId(saved.getHistory().getClusterId());
             mergeHistory(saved.getHistory());
         }
+    }
+
+    /** Returns the last commit that a stopped coordinator saved; nothing if its file is absent or damaged. */
+    static Optional<CatalogPosition> readPosition(Path file) throws IOException {
+        return FORMAT.findMessage(file)
+                .map(StoredDiskHistory::getPosition)
+                .filter(position -> position.getIncarnation() != 0);
     }
 
     synchronized DiskHistory getHistory() {

@@ -29,7 +29,7 @@ public final class OfflineRecovery implements AutoCloseable {
         this.files = files;
         this.lock = lock;
         log = new StoredLog(files);
-        survivingState = log.replayEntries();
+        survivingState = log.replayEntries(Long.MAX_VALUE).getLast();
         if (survivingState.getClusterId().isEmpty()) {
             throw createRefusal("%s holds no readable catalog; use another coordinator's directory", files);
         }

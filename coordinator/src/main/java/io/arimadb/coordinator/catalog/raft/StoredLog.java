@@ -62,16 +62,21 @@ final class StoredLog {
         return isDamaged;
     }
 
-    /** Returns the state after all entries, committed or not. */
-    CatalogState replayEntries() throws IOException {
+    /** Returns the state at {@code commitIndex}, or the nearest one, and then the state after each later entry. */
+    List<CatalogState> replayEntries(long commitIndex) throws IOException {
         CatalogState state = snapshotFile == null
                 ? CatalogState.EMPTY
                 : CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(snapshotFile));
+        List<CatalogState> states = new ArrayList<>();
         for (LogEntryProto entry : entries) {
+            if (entry.getIndex() > commitIndex) {
+                states.add(state);
+            }
             state = CatalogStateMachine.applyRecord(
                     state, RaftStateMachine.parseRecord(entry), entry.getTerm(), entry.getIndex());
         }
-        return state;
+        states.add(state);
+        return states;
     }
 
     /** Leaves only the readable prefix. Ratis cuts the last segment at its damage when it opens the log. */
