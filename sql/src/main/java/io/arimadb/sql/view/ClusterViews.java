@@ -108,6 +108,8 @@ final class ClusterViews {
     private ClusterViews() {}
 
     private static Stream<WorkerStatus> listWorkers(StatementScope scope) {
+        // A lagging coordinator would omit a worker that has just joined, as if it had been removed.
+        var _ = scope.getCoordinator().getCatalog().read();
         return scope.getCoordinator().getMembership().getWorkers().stream();
     }
 
