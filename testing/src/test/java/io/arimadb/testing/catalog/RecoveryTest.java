@@ -41,28 +41,36 @@ class RecoveryTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final String FIT_QUERY = "SELECT mean, log_likelihood FROM arima_fit('%s', 'value', '(1,0,0)')";
 
-    /** Whole ranges. One that is partly written or deleted is rewritten once or twice, depending on the timing. */
-    private static final int BLOCK_ROW_COUNT = 2 * ProcessCluster.CHUNK_ROWS;
-
     private ProcessCluster cluster;
+    private int blockRowCount;
 
     @AfterEach
     void stopCluster() {
         cluster.close();
     }
 
-    /** With the default {@code chunkRows} the table is merged into one block, and with the other it is clustered. */
+    /**
+     * With the default {@code chunkRows} the table is merged into one block, and with the other it is clustered. Three blocks
+     * are lost as written, and one for the merge or for each rewritten range. Blocks of 500 rows write or delete three
+     * ranges only in part, and timing decides whether each of those is rewritten twice.
+     */
     @ParameterizedTest
-    @CsvSource({ChunkBoundaries.DEFAULT_CHUNK_ROWS + ", 6, 1", ProcessCluster.CHUNK_ROWS + ", 12, 12"})
-    void recoveryFromAStoppedFollowerKeepsItsRowsAndFitsOnlyThem(int chunkRows, int keptBlockCount, int chunkCount)
+    @CsvSource({
+        ChunkBoundaries.DEFAULT_CHUNK_ROWS + ", 512, 6, 1, 4, 4",
+        ProcessCluster.CHUNK_ROWS + ", 512, 12, 12, 9, 9",
+        ProcessCluster.CHUNK_ROWS + ", 500, 12, 12, 10, 13"
+    })
+    void recoveryFromAStoppedFollowerKeepsItsRowsAndFitsOnlyThem(
+            int chunkRows, int rowsPerBlock, int keptBlockCount, int chunkCount, long minLostCount, long maxLostCount)
             throws Exception {
+        blockRowCount = rowsPerBlock;
         cluster = ProcessCluster.start(3, 1, chunkRows);
         createTable();
         for (int block = 0; block < 6; block++) {
             insertBlock(block);
         }
         ProcessNode survivor = cluster.getCoordinators().get(2);
-        assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly(String.valueOf(6 * BLOCK_ROW_COUNT));
+        assertThat(runSql(2, "SELECT count(*) FROM load")).containsExactly(String.valueOf(6 * blockRowCount));
         waitForBlocks(2, keptBlockCount);
         List<Path> keptFiles = listBlockFiles();
         survivor.kill();
@@ -72,7 +80,7 @@ class RecoveryTest {
         // The eighth small block starts a merge.
         insertBlock(6);
         insertBlock(7);
-        waitForBlocks(0, Math.ceilDiv(8 * BLOCK_ROW_COUNT, chunkRows));
+        waitForBlocks(0, Math.ceilDiv(8 * blockRowCount, chunkRows));
         assertThat(runRecover(cluster.getCoordinators().getFirst()).stderr()).contains("is running");
         cluster.getCoordinators().forEach(ProcessNode::kill);
         eraseDisk(cluster.getCoordinators().get(1));
@@ -80,8 +88,7 @@ class RecoveryTest {
         long lostBlockCount = listBlockFiles().stream()
                 .filter(file -> !keptFiles.contains(file))
                 .count();
-        // Three written blocks, and the merged block or two ranges for each.
-        assertThat(lostBlockCount).isEqualTo(chunkCount == 1 ? 4 : 9);
+        assertThat(lostBlockCount).isBetween(minLostCount, maxLostCount);
 
         String report = runRecover(survivor, "--accept-loss").checkSuccess();
         cluster.startStoppedNodes();
@@ -97,7 +104,7 @@ class RecoveryTest {
         runSql(1, "CREATE TABLE expected (ts bigint, value double precision)");
         runSql(1, "INSERT INTO expected SELECT ts, value FROM load");
         assertThat(runSql(0, "SELECT count(value), max(value) < 100 FROM load"))
-                .containsExactly(String.valueOf(6 * BLOCK_ROW_COUNT), "t");
+                .containsExactly(String.valueOf(6 * blockRowCount), "t");
         assertThat(runSql(2, FIT_QUERY.formatted("load")))
                 .isEqualTo(runSql(2, FIT_QUERY.formatted("expected")))
                 .isNotEqualTo(lostModel);
@@ -179,11 +186,11 @@ class RecoveryTest {
         runSql(
                 coordinatorId,
                 "BEGIN; DELETE FROM load WHERE ts < %d; %s; COMMIT"
-                        .formatted(BLOCK_ROW_COUNT, createInsert(0, BLOCK_ROW_COUNT - 1, level)));
+                        .formatted(blockRowCount, createInsert(0, blockRowCount - 1, level)));
     }
 
     private void insertBlock(int blockIndex) throws SQLException {
-        insertRows(0, blockIndex * BLOCK_ROW_COUNT, (blockIndex + 1) * BLOCK_ROW_COUNT - 1, 0);
+        insertRows(0, blockIndex * blockRowCount, (blockIndex + 1) * blockRowCount - 1, 0);
     }
 
     private void insertRows(int coordinatorId, int firstKey, int lastKey, int level) throws SQLException {

@@ -11,6 +11,9 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
+    /** Omits those about the machine, such as a busy file of performance counters or a slow collection. */
+    private static final String JVM_WARNING = "\\[warning](?!\\[(os|perf|pagesize|gc)\\b)";
+
     /** A JVM option that keeps a generated loop from being optimized makes {@code LoopCompiler} log a warning. */
     @Test
     void workerWithALongSeriesOptimizesEveryCommonLoop() throws Exception {
@@ -24,7 +27,9 @@ class WarmUpTest {
                     .untilAsserted(() -> assertThat(Files.readString(logFile))
                             .contains("Kernel warm-up finished", "Redistribution warm-up finished"));
 
-            assertThat(Files.readString(logFile)).doesNotContain("did not optimize", "CompileCommand", "[warning]");
+            assertThat(Files.readString(logFile))
+                    .doesNotContain("did not optimize", "CompileCommand")
+                    .doesNotContainPattern(JVM_WARNING);
         }
     }
 }

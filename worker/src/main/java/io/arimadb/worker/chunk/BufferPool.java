@@ -18,7 +18,7 @@ final class BufferPool {
     static final int BUFFER_BYTES = 16 << 10;
 
     /** Far longer than a batch of a sort, which then allocates almost nothing again. */
-    private static final int IDLE_TIMEOUTS_PER_TRIM = 5;
+    static final int IDLE_TIMEOUTS_PER_TRIM = 5;
 
     private final MemoryBudget.Reservation reservation;
     private final long maxBytes;
@@ -29,6 +29,8 @@ final class BufferPool {
 
     /** The minimum size of {@code buffers} since the last trim. */
     private int unusedCount;
+
+    private long timeoutCount;
 
     BufferPool(MemoryBudget budget, Duration idleTimeout) {
         this.reservation = budget.openReservation("(caches)", "the buffers of a redistribution");
@@ -59,18 +61,26 @@ final class BufferPool {
         if (reservation.tryResize((long) (buffers.size() + keptCount) * BUFFER_BYTES)) {
             returned.subList(0, keptCount).forEach(buffers::push);
         }
-        wasUsed = true;
+        wasUsed = isExpiring;
         if (!isExpiring) {
             isExpiring = true;
             Thread.startVirtualThread(() -> {
-                for (long timeoutCount = 1; !clearIfUnused(); timeoutCount++) {
-                    if (timeoutCount % IDLE_TIMEOUTS_PER_TRIM == 0) {
-                        trimBuffers();
-                    }
+                do {
                     Blocking.sleep(idleTimeout);
-                }
+                } while (!handleIdleTimeout());
             });
         }
+    }
+
+    /** Returns whether the pool was unused since the last timeout, and is now empty. */
+    synchronized boolean handleIdleTimeout() {
+        if (clearIfUnused()) {
+            return true;
+        }
+        if (++timeoutCount % IDLE_TIMEOUTS_PER_TRIM == 0) {
+            trimBuffers();
+        }
+        return false;
     }
 
     /** Drops the buffers that were free ever since the last trim, and the threads' {@link Scratch}. */

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -259,19 +261,28 @@ class BlockStoreTest {
 
     @Test
     void readDuringDeletionIsCorrectOrUnavailable() {
+        Semaphore correctReads = new Semaphore(0);
+        Semaphore failedReads = new Semaphore(0);
+        // The reader never pauses, so each deletion follows one read and meets the next.
         CompletableFuture<Void> rewrites = CompletableFuture.runAsync(() -> {
             for (int iteration = 0; iteration < 50; iteration++) {
+                waitForNextPermit(correctReads);
                 store.delete(ID);
+                waitForNextPermit(failedReads);
                 store.write(BYTES);
             }
         });
+
         while (!rewrites.isDone()) {
             try {
                 assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
+                correctReads.release();
             } catch (ArimadbException e) {
                 assertThat(e.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+                failedReads.release();
             }
         }
+
         rewrites.join();
 
         assertThat(readValues(store.open(ID))).isEqualTo(VALUES);
@@ -313,6 +324,12 @@ class BlockStoreTest {
         Path original = Files.move(blockPath, directory.resolve("original"));
         Files.createSymbolicLink(blockPath, blockPath);
         return original;
+    }
+
+    private static void waitForNextPermit(Semaphore reads) {
+        reads.drainPermits();
+        assertThat(Uninterruptibles.tryAcquireUninterruptibly(reads, Duration.ofMinutes(2)))
+                .isTrue();
     }
 
     private void assertBlockLost() {

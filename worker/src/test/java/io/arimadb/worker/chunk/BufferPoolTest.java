@@ -2,13 +2,11 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.common.Blocking;
 import io.arimadb.common.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class BufferPoolTest {
     private static final int CAPACITY_BYTES = 90 * BufferPool.BUFFER_BYTES;
@@ -54,15 +52,17 @@ class BufferPoolTest {
     }
 
     @Test
-    @Timeout(60)
     void releasesItsPeakWhileInUse() {
-        BufferPool pool = new BufferPool(budget, Duration.ofMillis(20));
+        BufferPool pool = new BufferPool(budget, Duration.ofHours(1));
         pool.returnBuffers(Stream.generate(pool::takeBuffer).limit(10).toList());
-        while (budget.getReservedBytes() > BufferPool.BUFFER_BYTES) {
+
+        for (int timeout = 0; timeout < 2 * BufferPool.IDLE_TIMEOUTS_PER_TRIM; timeout++) {
+            assertThat(budget.getReservedBytes()).isEqualTo(10 * BufferPool.BUFFER_BYTES);
             pool.returnBuffers(List.of(pool.takeBuffer()));
-            Blocking.sleep(Duration.ofMillis(1));
+            assertThat(pool.handleIdleTimeout()).isFalse();
         }
-        assertThat(budget.getReservedBytes()).isLessThanOrEqualTo(BufferPool.BUFFER_BYTES);
+
+        assertThat(budget.getReservedBytes()).isEqualTo(BufferPool.BUFFER_BYTES);
     }
 
     @Test
