@@ -1,25 +1,42 @@
 package io.arimadb.coordinator.backup;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.rpc.proto.BackupRecord;
+import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Loads a backup in one transaction. Its rows are written as any others, so they get new blocks and placements. */
 public final class ClusterRestore {
+    private static final long MIB = 1 << 20;
+
     private final BackupReader reader;
     private final Transaction transaction;
     private final StoredCatalog.Builder catalog;
+    private final long maxSearchBytes;
+    private final List<FitOutcome> unstagedOutcomes = new ArrayList<>();
+    private long unstagedBytes;
+    private long searchBytes;
     private long rowCount;
 
     /** {@code transaction} must have no statements. The caller closes it. */
     public ClusterRestore(InputStream input, Transaction transaction) throws IOException {
+        // A coordinator holds its catalog twice while it loads a snapshot, so it could not restart with more.
+        this(input, transaction, Runtime.getRuntime().maxMemory() / 5 * 2);
+    }
+
+    ClusterRestore(InputStream input, Transaction transaction, long maxSearchBytes) throws IOException {
+        this.maxSearchBytes = maxSearchBytes;
         reader = new BackupReader(input);
         this.transaction = transaction;
         catalog = reader.getHeader().getCatalog().toBuilder();
@@ -29,8 +46,9 @@ public final class ClusterRestore {
     public long restoreBackup() throws IOException {
         BackupRecord record = reader.readRecord();
         for (; record.hasSearch(); record = reader.readRecord()) {
-            catalog.addSearches(record.getSearch());
+            restoreSearch(record.getSearch());
         }
+        stageOutcomes();
         while (record.hasTable()) {
             record = restoreTable(record.getTable());
         }
@@ -43,6 +61,38 @@ public final class ClusterRestore {
                 record.hasTrailer() && record.getTrailer().equals(expected), "the trailer does not match the records");
         transaction.commitRestore(catalog.build());
         return rowCount;
+    }
+
+    /** Hands the models to the catalog as they arrive, except any that is too large for a record of its own. */
+    private void restoreSearch(StoredCatalog.Search search) {
+        searchBytes += search.getSerializedSize();
+        if (searchBytes > maxSearchBytes) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the searches of the backup exceed %d MiB, the limit for this coordinator's heap; give the coordinators a larger heap"
+                            .formatted(maxSearchBytes / MIB));
+        }
+        StoredCatalog.Search.Builder remainder = search.toBuilder().clearOutcomes();
+        for (FitOutcome outcome : search.getOutcomesList()) {
+            if (outcome.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES) {
+                remainder.addOutcomes(outcome);
+                continue;
+            }
+            if (unstagedBytes + outcome.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES) {
+                stageOutcomes();
+            }
+            unstagedOutcomes.add(outcome);
+            unstagedBytes += outcome.getSerializedSize();
+        }
+        catalog.addSearches(remainder.build());
+    }
+
+    private void stageOutcomes() {
+        if (!unstagedOutcomes.isEmpty()) {
+            transaction.stageRestoredOutcomes(List.copyOf(unstagedOutcomes));
+            unstagedOutcomes.clear();
+            unstagedBytes = 0;
+        }
     }
 
     /** Returns the record after the table's rows. */

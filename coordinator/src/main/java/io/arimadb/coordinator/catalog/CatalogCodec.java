@@ -30,6 +30,7 @@ public final class CatalogCodec {
                     .setCoordinatorId(transaction.coordinatorId())
                     .setPinnedSinceId(transaction.pinnedSinceId())
                     .setStagedRestore(transaction.stagedRestore())
+                    .addAllStagedOutcomes(transaction.stagedOutcomes().values())
                     .setIsCompaction(transaction.isCompaction())
                     .addAllPinnedTableIds(transaction.pinnedTableIds());
         }
@@ -66,6 +67,7 @@ public final class CatalogCodec {
                     open.getPinnedTableIdsList(),
                     open.getPinnedSinceId(),
                     open.getStagedRestore(),
+                    TreePMap.from(Maps.uniqueIndex(open.getStagedOutcomesList(), FitOutcome::getFitId)),
                     open.getIsCompaction()));
         }
         message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));

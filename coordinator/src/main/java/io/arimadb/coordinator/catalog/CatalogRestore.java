@@ -7,10 +7,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StagedRestore;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.Tombstones;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.pcollections.TreePVector;
@@ -21,7 +23,7 @@ import org.pcollections.TreePVector;
  */
 public final class CatalogRestore {
     /** A quarter of the limit of a log record. */
-    private static final int FRAGMENT_BYTES = 1_000_000;
+    public static final int FRAGMENT_BYTES = 1_000_000;
 
     private CatalogRestore() {}
 
@@ -35,6 +37,15 @@ public final class CatalogRestore {
                     "a restore needs a cluster that has no table and has never run a search; this one has table count %d and last search_id %d"
                             .formatted(state.tables.size(), state.searches.lastSearchId()));
         }
+    }
+
+    /** Logs outcomes of at most {@link #FRAGMENT_BYTES} in all, which the searches of {@link #publishBackup} then omit. */
+    public static void stageOutcomes(Catalog catalog, long transactionId, List<FitOutcome> outcomes) {
+        catalog.execute(CatalogCommand.newBuilder()
+                .setStageRestore(CatalogCommand.StageRestore.newBuilder()
+                        .setTransactionId(transactionId)
+                        .addAllOutcomes(outcomes))
+                .build());
     }
 
     /** Returns {@code definition} as the restoring transaction sees the table after creating it. */
@@ -69,7 +80,8 @@ public final class CatalogRestore {
     }
 
     static void commitRestore(CatalogState previous, StateBuilder next, long transactionId) {
-        StagedRestore restore = parseRestore(previous.transactions.getOpenTransaction(transactionId));
+        OpenTransaction transaction = previous.transactions.getOpenTransaction(transactionId);
+        StagedRestore restore = parseRestore(transaction);
         checkRestorable(
                 previous,
                 new UserIdentity(
@@ -92,7 +104,12 @@ public final class CatalogRestore {
 
         next.searches = SearchRegistry.createEmpty(backup.getLastSearchId(), backup.getLastFitId());
         for (StoredCatalog.Search message : backup.getSearchesList()) {
-            StoredCatalog.Search.Builder search = message.toBuilder();
+            long endFitId = message.getFirstFitId() + message.getDefinition().getOrdersCount();
+            StoredCatalog.Search.Builder search = message.toBuilder()
+                    .addAllOutcomes(transaction
+                            .stagedOutcomes()
+                            .subMap(message.getFirstFitId(), endFitId)
+                            .values());
             search.getDefinitionBuilder()
                     .setTableId(tableIdOffset + message.getDefinition().getTableId());
             UserIdentity owner = UserIdentity.ofOwner(message.getDefinition());

@@ -11,6 +11,7 @@ import io.arimadb.storage.BlockId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.pcollections.TreePMap;
 
 /** Applies the command of one record to a state builder, or refuses it with an {@code ArimadbException}. */
 final class CommandExecutor {
@@ -139,6 +140,7 @@ final class CommandExecutor {
                 List.copyOf(command.getPinnedTableIdsList()),
                 command.hasPinnedSinceId() ? command.getPinnedSinceId() : result,
                 ByteString.EMPTY,
+                TreePMap.empty(),
                 command.getIsCompaction()));
     }
 

@@ -1,8 +1,10 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.FitOutcome;
 import java.util.List;
 import java.util.Optional;
 import org.pcollections.PSortedMap;
@@ -24,6 +26,7 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
                 transaction.pinnedTableIds(),
                 transaction.pinnedSinceId(),
                 transaction.stagedRestore().concat(command.getFragment()),
+                transaction.stagedOutcomes().plusAll(Maps.uniqueIndex(command.getOutcomesList(), FitOutcome::getFitId)),
                 transaction.isCompaction()));
     }
 

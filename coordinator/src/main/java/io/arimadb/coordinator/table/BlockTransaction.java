@@ -21,6 +21,7 @@ import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
@@ -313,6 +314,11 @@ final class BlockTransaction implements Transaction {
         pendingByTable.clear();
         statements.add(TableStatements.createTable(emptyTable.name(), emptyTable.schema()));
         openPendingRows(emptyTable).checkedPrivileges.add(Privilege.INSERT);
+    }
+
+    @Override
+    public synchronized void stageRestoredOutcomes(List<FitOutcome> outcomes) {
+        CatalogRestore.stageOutcomes(catalog, getTransactionId(), outcomes);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -11,6 +12,7 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.util.Collection;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 
@@ -97,6 +99,9 @@ public interface Transaction extends AutoCloseable {
      * preceding table's buffer, so a restore's cost is linear in the number of tables.
      */
     void createRestoredTable(TableSnapshot emptyTable);
+
+    /** Logs outcomes of the searches that {@link #commitRestore} will publish, so that the caller need not keep them. */
+    void stageRestoredOutcomes(List<FitOutcome> outcomes);
 
     /** As {@link #commit}, together with the users, searches and table definitions of {@code backup}. */
     void commitRestore(StoredCatalog backup);

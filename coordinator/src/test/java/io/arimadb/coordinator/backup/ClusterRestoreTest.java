@@ -1,0 +1,94 @@
+package io.arimadb.coordinator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.OpenTransaction;
+import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.rpc.proto.BackupRecord;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.StoredCatalog;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterRestoreTest {
+    /** The last one exceeds a batch. */
+    private static final List<Integer> MODEL_SIZES = List.of(400_000, 400_000, 400_000, 900_000, 10, 1_200_000);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void modelsAreLoggedOnceAndSharedWithTheCommit() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 0, 1);
+                Transaction transaction = cluster.begin()) {
+            List<CatalogState> states = new CopyOnWriteArrayList<>();
+            try (var _ = cluster.catalog.addChangeListener(states::add)) {
+                new ClusterRestore(createBackup(), transaction).restoreBackup();
+            }
+
+            CatalogState staged = states.get(states.size() - 2);
+            OpenTransaction open = Iterables.getOnlyElement(staged.getOpenTransactions());
+            Map<Long, FitOutcome> restored = cluster.catalog.read().getSearch(1).outcomesByFitId();
+            assertThat(restored.values())
+                    .containsExactlyElementsOf(createSearch().getOutcomesList());
+            assertThat(open.stagedRestore().size()).isLessThan(1_201_000);
+            assertThat(open.stagedOutcomes())
+                    .hasSize(5)
+                    .allSatisfy(
+                            (fitId, outcome) -> assertThat(restored.get(fitId)).isSameAs(outcome));
+            assertThat(CatalogCodec.decodeState(CatalogCodec.encodeState(staged))
+                            .getOpenTransactions())
+                    .containsExactly(open);
+        }
+    }
+
+    @Test
+    void searchesThatExceedTheHeapAreRefused() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, 0, 1);
+                Transaction transaction = cluster.begin()) {
+            ClusterRestore restore = new ClusterRestore(createBackup(), transaction, 2 << 20);
+
+            assertThatThrownBy(restore::restoreBackup).hasMessageContaining("the searches of the backup exceed 2 MiB");
+            assertThat(cluster.catalog.read().getSearches()).isEmpty();
+        }
+    }
+
+    private static StoredCatalog.Search createSearch() {
+        StoredCatalog.Search.Builder search =
+                StoredCatalog.Search.newBuilder().setId(1).setFirstFitId(1);
+        for (int size : MODEL_SIZES) {
+            search.getDefinitionBuilder().addOrders("(1,0,0)");
+            search.addOutcomes(FitOutcome.newBuilder()
+                    .setFitId(search.getOutcomesCount() + 1)
+                    .setResult(ByteString.copyFrom(new byte[size])));
+        }
+        return search.build();
+    }
+
+    private static InputStream createBackup() throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        BackupWriter writer = new BackupWriter(output);
+        writer.writeRecord(BackupRecord.newBuilder()
+                .setHeader(BackupRecord.Header.newBuilder()
+                        .setCatalog(
+                                StoredCatalog.newBuilder().setLastSearchId(1).setLastFitId(MODEL_SIZES.size()))));
+        writer.writeRecord(BackupRecord.newBuilder().setSearch(createSearch()));
+        writer.writeRecord(BackupRecord.newBuilder()
+                .setTrailer(BackupRecord.Trailer.newBuilder().setSearchCount(1)));
+        return new ByteArrayInputStream(output.toByteArray());
+    }
+}
