@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.TableSeries;
@@ -20,7 +21,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
@@ -49,16 +49,14 @@ final class FitGroup {
      */
     void runFits(Function<Consumer<SeriesPhase>, TableSeries> seriesOpener) {
         try {
-            Optional<Supplier<TableSeries>> opener =
-                    Optional.of(() -> seriesOpener.apply(phase -> seriesPhase = phase));
-            while (opener.isPresent()
-                    && !unstartedFits.isEmpty()
-                    && !Thread.currentThread().isInterrupted()) {
-                try (TableSeries series = opener.get().get()) {
-                    runThreads(series);
-                    opener = series.findReopener();
+            var _ = TableSeries.callWithSeries(() -> seriesOpener.apply(phase -> seriesPhase = phase), series -> {
+                runThreads(series);
+                if (!unstartedFits.isEmpty() && !Thread.currentThread().isInterrupted()) {
+                    throw new ArimadbException(
+                            ErrorCode.OUT_OF_MEMORY, "a fit needs more memory than its series holds");
                 }
-            }
+                return series;
+            });
         } catch (RuntimeException | Error e) {
             finishUnstartedFits(fit -> Optional.of(fit.createFailure(e)));
         }
@@ -79,11 +77,16 @@ final class FitGroup {
     }
 
     private void runThreads(TableSeries series) {
+        long bytesPerThread = unstartedFits.stream()
+                .mapToLong(fit -> Estimator.estimateThreadBytes(fit.getOrder()))
+                .max()
+                .orElse(0);
+        int threadCount = series.reserveThreads(Math.max(1, getThreadCount()), bytesPerThread);
         // The optimizer computes for long stretches, which on virtual threads would delay all I/O.
         try (ExecutorService threads = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().daemon().name("fit").factory())) {
             List<Runnable> tasks = Stream.generate(() -> createFitTask(series))
-                    .limit(getThreadCount())
+                    .limit(threadCount)
                     .toList();
             tasks.forEach(threads::execute);
         }

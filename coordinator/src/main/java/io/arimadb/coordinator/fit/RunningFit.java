@@ -66,8 +66,14 @@ final class RunningFit implements FitListener {
         return fitId;
     }
 
+    Order getOrder() {
+        return order;
+    }
+
+    /** It is called again if the fit has had to queue for memory. */
     FitOutcome fitModel(TableSeries series, Estimator estimator) {
         try {
+            clearPasses();
             phase = FitPhase.FITTING;
             FittedModel model = series.getPlan().adjustRowCount(estimator.fitOrder(series, order, this));
             Forecaster.EndState endState = Forecaster.computeEndState(
@@ -131,6 +137,11 @@ final class RunningFit implements FitListener {
                 .setBoundaryMismatch(boundaryMismatch)
                 .build());
         nextPass.setPass(nextPass.getPass() + 1).clearRetryCount();
+    }
+
+    private synchronized void clearPasses() {
+        passes.clear();
+        nextPass.clear().setPass(1);
     }
 
     private synchronized FitOutcome.Builder buildOutcome(StoredFit fit) {

@@ -151,6 +151,11 @@ final class DistributedSeries implements TableSeries {
     }
 
     @Override
+    public int reserveThreads(int maxCount, long bytesPerThread) {
+        return shared.memory.reserveThreads(maxCount, bytesPerThread);
+    }
+
+    @Override
     public SeriesPlan getPlan() {
         return assembler.getPlan();
     }

@@ -48,6 +48,9 @@ final class SeriesMemory implements AutoCloseable {
     /** The admitted series end by timeouts of their own, so this is a safeguard. */
     private static final Duration ADMISSION_TIMEOUT = Duration.ofHours(1);
 
+    /** A fit's thread has helpers that explore nested orders, which are smaller on average. */
+    private static final int THREAD_FACTOR = 2;
+
     private static final Duration ADMISSION_POLL_INTERVAL = Duration.ofMillis(20);
     private static final ScopedValue<Boolean> IN_STEP = ScopedValue.newInstance();
 
@@ -116,6 +119,14 @@ final class SeriesMemory implements AutoCloseable {
             statistics.put(sharedKey, value);
         }
         return value;
+    }
+
+    /** Holds the working memory of at least 1 and at most {@code maxCount} threads until the close, and returns their count. */
+    int reserveThreads(int maxCount, long bytesPerThread) {
+        int threadCount = Math.clamp(getMaxStepBytes() / Math.max(1, bytesPerThread) / THREAD_FACTOR, 1, maxCount);
+        long byteCount = THREAD_FACTOR * threadCount * bytesPerThread;
+        waitForStatisticBytes(holdStatistic(new Object(), byteCount), byteCount);
+        return threadCount;
     }
 
     /** Evicts the statistics of the series that can no longer be opened. */
@@ -191,12 +202,23 @@ final class SeriesMemory implements AutoCloseable {
         }
     }
 
-    private Object loadStatistic(Object key, long byteCount, Supplier<?> computation) {
+    private Statistic holdStatistic(Object key, long byteCount) {
         Account admitted = requireNonNull(account);
-        Statistic statistic = ledger.holdStatistic(admitted, key, byteCount).orElseThrow(() -> {
+        return ledger.holdStatistic(admitted, key, byteCount).orElseThrow(() -> {
             Demand demand = ledger.getDemand(admitted);
             return createRefusal(new Demand(demand.heldBytes() + byteCount, demand.stepBytes()));
         });
+    }
+
+    private void waitForStatisticBytes(Statistic statistic, long byteCount) {
+        try (Reservation missing = ledger.openReservation(owner)) {
+            waitForBytes(missing, byteCount - statistic.reservation.getByteCount());
+            ledger.reserveStatistic(statistic, missing);
+        }
+    }
+
+    private Object loadStatistic(Object key, long byteCount, Supplier<?> computation) {
+        Statistic statistic = holdStatistic(key, byteCount);
         if (IN_STEP.isBound()) {
             // The thread that computes the statistic may be waiting for this step's memory.
             ledger.reserveStatistic(statistic, ledger.openReservation(owner));
@@ -210,10 +232,7 @@ final class SeriesMemory implements AutoCloseable {
             return value;
         }
         return statistic.value.get(() -> {
-            try (Reservation missing = ledger.openReservation(owner)) {
-                waitForBytes(missing, byteCount - statistic.reservation.getByteCount());
-                ledger.reserveStatistic(statistic, missing);
-            }
+            waitForStatisticBytes(statistic, byteCount);
             return getSharedCache().getValue(key, byteCount, computation);
         });
     }

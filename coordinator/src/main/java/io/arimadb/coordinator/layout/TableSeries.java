@@ -34,6 +34,9 @@ public interface TableSeries extends ChunkedSeries, TimedSeries, AutoCloseable {
 
     long getBytesRedistributed();
 
+    /** Reserves {@code bytesPerThread} for at most {@code maxCount} threads until the close, and returns how many may run. */
+    int reserveThreads(int maxCount, long bytesPerThread);
+
     /** Returns a view that is valid until this series is closed. */
     @Override
     TableSeries markGaps(int period);

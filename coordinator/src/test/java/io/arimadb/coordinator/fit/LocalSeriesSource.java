@@ -204,6 +204,11 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
+        public int reserveThreads(int maxCount, long bytesPerThread) {
+            return maxCount;
+        }
+
+        @Override
         public Optional<Supplier<TableSeries>> findReopener() {
             return Optional.empty();
         }

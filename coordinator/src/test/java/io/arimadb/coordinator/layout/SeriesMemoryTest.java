@@ -14,6 +14,8 @@ import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.layout.SeriesLedger.Demand;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
@@ -196,6 +198,20 @@ class SeriesMemoryTest {
         requeued.getStatistic(createVersion(3), new Key(40 * MIB), () -> 1);
         assertThat(requeued.callWithMemory("a step", 60 * MIB, budget::getReservedBytes))
                 .isEqualTo(150 * MIB);
+    }
+
+    @Test
+    void highOrdersGetFewerThreadsWhoseMemoryIsHeld() {
+        SeriesMemory memory = createMemory("ann");
+
+        assertThat(createMemory("bob").reserveThreads(32, Estimator.estimateThreadBytes(Order.of(5, 1, 5))))
+                .isEqualTo(32);
+        assertThat(memory.reserveThreads(32, Estimator.estimateThreadBytes(Order.of(64, 0, 64))))
+                .isEqualTo(2);
+
+        assertThat(budget.getReservedBytes()).isBetween(27 * MIB, 33 * MIB);
+        memory.close();
+        assertThat(budget.getReservedBytes()).isLessThan(4 * MIB);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Minimization.Outcome;
 import io.arimadb.model.iteration.ChunkedObjective;
 import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.optimizer.RowIteration;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkBoundaries;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,12 @@ public final class Estimator {
         this.options = options;
         startingRule = new StartingRule(options);
         referenceEstimator = Suppliers.memoize(() -> new Estimator(options));
+    }
+
+    /** Bounds what one thread's optimizer holds between steps: about twelve Hessians with an object for each element. */
+    public static long estimateThreadBytes(Order order) {
+        long dimension = order.getCoefficientCount() + 1L;
+        return 12 * 36 * dimension * dimension;
     }
 
     /** Fits one order as {@link #fitOrder} does. */
@@ -95,7 +103,7 @@ public final class Estimator {
                 Suppliers.memoize(() -> minimizeOnChunks(series, order, levels, listener));
         // Larger orders wait for this run. If one of them has run it already, it is repeated, so that the listener sees
         // its passes.
-        getMemo(minimizations, order).get(minimization);
+        getMemo(minimizations, order).get(() -> dropDerivatives(minimization.get()));
         return createModel(series, order, levels, minimization.get());
     }
 
@@ -176,11 +184,28 @@ public final class Estimator {
 
     private Minimization findMinimization(ChunkedSeries series, Order order) {
         return getMemo(minimizations, order)
-                .get(() -> minimizeOnChunks(
+                .get(() -> dropDerivatives(minimizeOnChunks(
                         series,
                         order,
                         new SummaryLevels(series, order, options.includesMean(order)),
-                        FitListener.NONE));
+                        FitListener.NONE)));
+    }
+
+    /** A search keeps hundreds of minimizations as starts, and a Hessian takes up to 600 KB. */
+    private static Minimization dropDerivatives(Minimization minimization) {
+        RowIteration.Result end = minimization.end();
+        return new Minimization(
+                minimization.outcome(),
+                minimization.start(),
+                new RowIteration.Result(
+                        end.point(),
+                        end.coefficients(),
+                        new Quadratic(end.sumOfSquares().preciseValue(), new DD[0], new DD[0][]),
+                        new double[0],
+                        end.stepCount(),
+                        end.passCount(),
+                        end.converged()),
+                minimization.passCount());
     }
 
     private Minimization minimizeOnChunks(
