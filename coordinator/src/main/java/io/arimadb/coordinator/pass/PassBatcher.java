@@ -5,6 +5,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -25,6 +26,9 @@ public final class PassBatcher {
     private static final int MAX_TASK_COUNT = 32;
     /** Keeps messages small when tasks carry the long states of seasonal models. */
     private static final long MAX_INPUT_VALUE_COUNT = 1 << 20;
+
+    /** A response has the results of at least one chunk, for all tasks. */
+    private static final long MAX_CHUNK_RESULT_BYTES = 4 << 20;
 
     /** In the order in which batches start. */
     private enum Kind {
@@ -73,7 +77,11 @@ public final class PassBatcher {
             batch.waiterCount++;
             batch.inputValueCount +=
                     task.chunkInputs().stream().mapToLong(input -> input.length).sum();
-            if (batch.tasks.size() >= MAX_TASK_COUNT || batch.inputValueCount >= MAX_INPUT_VALUE_COUNT) {
+            TaskSize size = task.task().estimateSize(1, 0);
+            batch.chunkResultBytes += size.sumBytes() + size.outputBytes();
+            if (batch.tasks.size() >= MAX_TASK_COUNT
+                    || batch.chunkResultBytes >= MAX_CHUNK_RESULT_BYTES
+                    || batch.inputValueCount >= MAX_INPUT_VALUE_COUNT) {
                 closeBatch(batch);
             }
             closeBatchIfAllWait();
@@ -128,6 +136,7 @@ public final class PassBatcher {
         final CountDownLatch ended = new CountDownLatch(1);
         final FutureTask<PassResult> result = new FutureTask<>(this::run);
         long inputValueCount;
+        long chunkResultBytes;
         int waiterCount;
 
         Batch(Kind kind) {

@@ -73,7 +73,13 @@ final class ChunkProcessor {
         int concurrency = executor.getThreadCount() + 1;
         if (!tasks.isEmpty()) {
             int rowCount = request.getMaxChunkRowCount();
-            RequestSize size = RequestSize.estimate(tasks, request.getItemsCount(), rowCount, concurrency, targetBytes);
+            RequestSize size = RequestSize.estimate(
+                    tasks,
+                    request.getItemsCount(),
+                    rowCount,
+                    concurrency,
+                    targetBytes,
+                    request.getPartialSumsCount() == 0);
             reservation.resize(size.byteCount(), QUEUE_TIMEOUT);
             concurrency = size.concurrency();
         }

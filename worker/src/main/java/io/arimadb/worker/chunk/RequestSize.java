@@ -17,9 +17,24 @@ record RequestSize(long byteCount, int concurrency) {
     /** A result exists as arrays, as a message and in the transport's buffers. */
     private static final int COPY_COUNT = 3;
 
-    /** Lowers the concurrency, down to 1, until the request takes at most {@code targetBytes}. */
+    /** What running chunks may add to a full response, which keeps it below the 64 MiB of a message. */
+    private static final long MAX_OVERSHOOT_BYTES = 40 << 20;
+
+    /** A chain of chunks holds back one result while it computes the next. */
+    private static final int RESULTS_PER_CHAIN = 2;
+
+    /**
+     * Lowers the concurrency, down to 1, until the request takes at most {@code targetBytes} and its response fits a message.
+     *
+     * @param returnsResults false if the results stay on the worker
+     */
     static RequestSize estimate(
-            List<ChunkTask> tasks, int chunkCount, int rowCount, int maxConcurrency, long targetBytes) {
+            List<ChunkTask> tasks,
+            int chunkCount,
+            int rowCount,
+            int maxConcurrency,
+            long targetBytes,
+            boolean returnsResults) {
         List<TaskSize> sizes =
                 tasks.stream().map(task -> task.estimateSize(1, rowCount)).toList();
         long historyBytes = tasks.stream()
@@ -32,8 +47,13 @@ record RequestSize(long byteCount, int concurrency) {
                 * Math.min(ChunkLimits.TARGET_MESSAGE_BYTES, maxNodeCount * sumBytes + chunkCount * outputBytes);
         long chunkBytes =
                 ChunkOperations.estimateWorkingBytes(sizes) + 2 * historyBytes + COPY_COUNT * (sumBytes + outputBytes);
+        long pendingBytes = returnsResults ? RESULTS_PER_CHAIN * (sumBytes + outputBytes) : 0;
         int concurrency = Math.clamp(
-                (targetBytes - responseBytes) / Math.max(1, chunkBytes), 1, Math.min(chunkCount, maxConcurrency));
+                Math.min(
+                        (targetBytes - responseBytes) / Math.max(1, chunkBytes),
+                        MAX_OVERSHOOT_BYTES / Math.max(1, pendingBytes)),
+                1,
+                Math.min(chunkCount, maxConcurrency));
         return new RequestSize(responseBytes + concurrency * chunkBytes, concurrency);
     }
 }
