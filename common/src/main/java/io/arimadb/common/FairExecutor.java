@@ -1,5 +1,6 @@
 package io.arimadb.common;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FairExecutor implements AutoCloseable {
     private final Map<Object, TaskQueue> queues = new HashMap<>();
+    private final List<Thread> threads = new ArrayList<>();
     private final int threadCount;
     private long minimumUsedNanos;
     private boolean closed;
@@ -25,12 +27,24 @@ public final class FairExecutor implements AutoCloseable {
     public FairExecutor(String threadName, int threadCount) {
         this.threadCount = threadCount;
         for (int i = 0; i <= threadCount; i++) {
-            Thread.ofPlatform().name(threadName + "-" + i).daemon().start(this::runTasks);
+            threads.add(Thread.ofPlatform().name(threadName + "-" + i).daemon().start(this::runTasks));
         }
     }
 
     public int getThreadCount() {
         return threadCount;
+    }
+
+    /**
+     * Returns the processor time of the threads that run tasks of {@code queueKey}, or of all threads if none does. It stays
+     * the same only while those tasks, or all, are blocked.
+     */
+    public synchronized long sumProcessorNanos(Object queueKey) {
+        TaskQueue queue = queues.get(queueKey);
+        return (queue == null || queue.runningThreads.isEmpty() ? threads : queue.runningThreads)
+                .stream()
+                        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                        .sum();
     }
 
     /** Queues a task. Canceling the returned future drops the task if it has not started. */
@@ -101,14 +115,14 @@ public final class FairExecutor implements AutoCloseable {
             TaskQueue next = null;
             for (TaskQueue queue : queues.values()) {
                 if (!queue.tasks.isEmpty()
-                        && queue.runningCount < threadCount
+                        && queue.runningThreads.size() < threadCount
                         && (next == null || queue.usedNanos < next.usedNanos)) {
                     next = queue;
                 }
             }
             if (next != null) {
                 minimumUsedNanos = Math.max(minimumUsedNanos, next.usedNanos);
-                next.runningCount++;
+                next.runningThreads.add(Thread.currentThread());
                 // Breaks ties with keys that arrive before this task is charged.
                 next.usedNanos++;
                 return next.tasks.remove();
@@ -124,7 +138,8 @@ public final class FairExecutor implements AutoCloseable {
 
     private synchronized void finishTask(TaskQueue queue, long elapsedNanos) {
         queue.usedNanos += elapsedNanos;
-        if (--queue.runningCount == 0 && queue.tasks.isEmpty()) {
+        queue.runningThreads.remove(Thread.currentThread());
+        if (queue.runningThreads.isEmpty() && queue.tasks.isEmpty()) {
             queues.remove(queue.key);
         }
     }
@@ -132,8 +147,8 @@ public final class FairExecutor implements AutoCloseable {
     private static final class TaskQueue {
         final Object key;
         final ArrayDeque<Task<?>> tasks = new ArrayDeque<>();
+        final List<Thread> runningThreads = new ArrayList<>();
         long usedNanos;
-        int runningCount;
 
         TaskQueue(Object key, long usedNanos) {
             this.key = key;

@@ -1,13 +1,36 @@
 package io.arimadb.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FairExecutorTest {
+    @Test
+    void processorTimeOfABlockedKeyStaysTheSame() {
+        CompletableFuture<Thread> blockedThread = new CompletableFuture<>();
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        try (FairExecutor threads = new FairExecutor("test", 2)) {
+            var blocked =
+                    threads.submit("stalled", () -> blockedThread.complete(Thread.currentThread()) && release.join());
+            await().atMost(Duration.ofMinutes(2)).until(() -> {
+                long stalledNanos = threads.sumProcessorNanos("stalled");
+                long queuedNanos = threads.sumProcessorNanos("queued");
+                threads.call("other", () -> BigInteger.TEN.pow(100_000));
+                return blockedThread.isDone()
+                        && threads.sumProcessorNanos("stalled") == stalledNanos
+                        && threads.sumProcessorNanos("queued") > queuedNanos;
+            });
+            release.complete(true);
+            assertThat(blocked.join()).isTrue();
+        }
+    }
+
     @Test
     void aNewKeyOvertakesABacklogAndCanceledTasksDoNotRun() {
         List<String> executed = new ArrayList<>();

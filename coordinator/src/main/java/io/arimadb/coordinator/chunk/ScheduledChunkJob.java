@@ -10,6 +10,8 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.chunk.ChunkPlacement.Assignment;
+import io.arimadb.rpc.proto.ActivityRequest;
+import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -73,6 +75,11 @@ final class ScheduledChunkJob implements Job {
     @Override
     public int getTaskCount() {
         return chunks.size();
+    }
+
+    @Override
+    public boolean detectsStalls() {
+        return true;
     }
 
     @Override
@@ -246,6 +253,21 @@ final class ScheduledChunkJob implements Job {
         public void acceptFailure(ArimadbException failure) {
             hasNewFailure = true;
             countRetries();
+        }
+
+        /** Until the request is sent, the attempt waits for other jobs, which have timeouts of their own. */
+        @Override
+        public Optional<ListenableFuture<Long>> startActivityProbe() {
+            if (preparationNanos == Long.MAX_VALUE) {
+                return Optional.empty();
+            }
+            ActivityRequest request = ActivityRequest.newBuilder()
+                    .setQueueKey(context.getQueueKey())
+                    .build();
+            return Optional.of(Futures.transform(
+                    cluster.client().startCall(getWorkerId(), stub -> stub.getActivity(request)),
+                    ActivityResponse::getMarker,
+                    directExecutor()));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.Comparators;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link FitDriver} while this coordinator is the leader, and serves the calls of {@link DriverClient}. */
 final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implements Catalog.LeaderService {
+    /** An analysis shows its client no phase, so it must not wait for workers as long as a fit does. */
+    private static final Duration MAX_ANALYSIS_WAIT = Duration.ofSeconds(30);
+
     private final Catalog catalog;
     private final DriverClient client;
     private final LongFunction<SeriesSource> seriesSourceFactory;
@@ -93,7 +97,8 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
     }
 
     private AnalysisResponse runAnalysis(Leadership current, AnalysisRequest request) {
-        Analysis analysis = new Analysis(request, current.seriesSource(), waitTimeout);
+        Analysis analysis =
+                new Analysis(request, current.seriesSource(), Comparators.min(waitTimeout, MAX_ANALYSIS_WAIT));
         Supplier<AnalysisResponse> computation = () -> analysis.computeResponse(catalog, client::reserveRemoteBlock);
         // The other analyses compute on the workers.
         var response = new FutureTask<>(() -> request.hasForecast() || request.hasBacktest()

@@ -5,6 +5,8 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.ActivityRequest;
+import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BuildChunksRequest;
@@ -189,6 +191,8 @@ final class SimulatedWorker {
         return switch (message) {
             case ProcessChunksRequest request -> chunks.processChunks(request);
             case PreemptRequest request -> preemptPass(request);
+            case ActivityRequest _ ->
+                ActivityResponse.newBuilder().setMarker(cluster.loop.getNanos()).build();
             case PreemptedPass pass -> chunks.processChunks(pass.request, pass.itemCount);
             case ReduceSumsResponse response -> response;
             case BuildChunksRequest request -> chunks.buildSpareChunks(request);

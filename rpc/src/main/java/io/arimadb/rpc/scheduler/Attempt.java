@@ -3,6 +3,7 @@ package io.arimadb.rpc.scheduler;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import java.util.List;
+import java.util.Optional;
 
 /** One call that runs some tasks of a {@link Job}. Those that are not done when it ends are assigned again. */
 public interface Attempt<R> {
@@ -24,6 +25,14 @@ public interface Attempt<R> {
 
     /** Is told of a failure that the job's {@link RetryPolicy} tolerates. */
     default void acceptFailure(ArimadbException failure) {}
+
+    /**
+     * Starts asking the worker for a number that changes while it computes for this attempt. Without a probe, the attempt
+     * counts as advancing, and needs a deadline of its own. See {@link Job#detectsStalls}.
+     */
+    default Optional<ListenableFuture<Long>> startActivityProbe() {
+        return Optional.empty();
+    }
 
     /** Is told that the attempt's tasks are being assigned again while it still runs. */
     default void markAsStraggler() {}

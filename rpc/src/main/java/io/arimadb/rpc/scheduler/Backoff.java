@@ -12,6 +12,7 @@ final class Backoff {
     private final Clock clock;
     private final RandomGenerator random;
     private boolean isInOutage;
+    private boolean isStalled;
     private long outageStartNanos;
 
     Backoff(RetryPolicy policy, Clock clock, RandomGenerator random) {
@@ -48,9 +49,31 @@ final class Backoff {
         return delayNanos;
     }
 
+    Duration getTimeout() {
+        return policy.timeout();
+    }
+
+    /** Reports that no attempt has failed or advanced for {@code stall}, or throws if that exceeds the timeout. */
+    void recordStall(ArimadbException cause, Duration stall) {
+        if (stall.compareTo(policy.timeout()) > 0) {
+            throw policy.listener().createTimeoutError(cause);
+        }
+        isStalled = true;
+        policy.listener().onFailure(cause);
+    }
+
+    /** Ends a stall but no outage, or attempts that compute and then fail would be retried without end. */
+    void recordActivity() {
+        if (isStalled && !isInOutage) {
+            policy.listener().onRecovery();
+        }
+        isStalled = false;
+    }
+
     void recordProgress() {
-        if (isInOutage) {
+        if (isInOutage || isStalled) {
             isInOutage = false;
+            isStalled = false;
             policy.listener().onRecovery();
         }
     }

@@ -11,6 +11,11 @@ import java.util.List;
 public interface Job {
     int getTaskCount();
 
+    /** Returns whether the {@link RetryPolicy}'s timeout also applies while attempts run without any activity. */
+    default boolean detectsStalls() {
+        return false;
+    }
+
     /** Once true, it stays true. */
     boolean isDone(int taskIndex);
 

@@ -1,5 +1,6 @@
 package io.arimadb.rpc.scheduler;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,11 @@ final class JobRun implements JobState {
 
     private static final long MAX_CHECK_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+    private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(5);
+    private static final int MIN_PROBES_PER_TIMEOUT = 5;
+    /** The first probe only gives the marker with which the second is compared. */
+    private static final int PROBES_BEFORE_STALL = 3;
+
     private final Scheduler scheduler;
     private final Clock clock;
     private final WorkerHealth health;
@@ -52,11 +59,14 @@ final class JobRun implements JobState {
     private final BitSet unassignedIndexes = new BitSet();
     private final Timer assignmentTimer = new Timer(this::assignTasks);
     private final Timer stragglerTimer = new Timer(this::hedgeStragglers);
+    private final Timer stallTimer = new Timer(this::checkActivity);
 
     /** All tasks below this index are done. */
     private int doneIndexCount;
 
     private int hedgeRoundCount;
+    /** When a task was last done, or a worker was last seen computing. */
+    private long activityNanos;
 
     JobRun(Scheduler scheduler, Job job, Backoff backoff) {
         this.scheduler = scheduler;
@@ -70,7 +80,13 @@ final class JobRun implements JobState {
     ListenableFuture<?> start() {
         unassignedIndexes.set(0, job.getTaskCount());
         completion.addListener(this::stopCalls, events);
-        events.execute(() -> handleEvent(this::assignTasks));
+        activityNanos = clock.getNanos();
+        events.execute(() -> handleEvent(() -> {
+            if (job.detectsStalls()) {
+                stallTimer.expireWithin(getProbeIntervalNanos());
+            }
+            assignTasks();
+        }));
         return completion;
     }
 
@@ -167,6 +183,7 @@ final class JobRun implements JobState {
     private <R> void acceptResult(Call<R> call, R result) {
         call.attempt.acceptResult(result, call.getElapsedNanos());
         if (call.attempt.getTaskIndexes().stream().anyMatch(job::isDone)) {
+            activityNanos = clock.getNanos();
             backoff.recordProgress();
             if (!call.isStraggler) {
                 health.recordSuccess(call.attempt.getWorkerId());
@@ -219,6 +236,34 @@ final class JobRun implements JobState {
         }
     }
 
+    /** A call that neither ends nor fails starts no outage, so its worker is asked whether it still computes. */
+    private void checkActivity() {
+        runningCalls.forEach(Call::startProbe);
+        long stallNanos = clock.getNanos() - activityNanos;
+        if (!runningCalls.isEmpty() && stallNanos >= PROBES_BEFORE_STALL * getProbeIntervalNanos()) {
+            int workerId = runningCalls.iterator().next().attempt.getWorkerId();
+            backoff.recordStall(
+                    new ArimadbException(
+                            ErrorCode.UNAVAILABLE,
+                            "worker %d is not advancing on its request; check its disk and its memory"
+                                    .formatted(workerId)),
+                    Duration.ofNanos(stallNanos));
+        }
+        stallTimer.expireWithin(getProbeIntervalNanos());
+    }
+
+    private long getProbeIntervalNanos() {
+        return Math.max(
+                MIN_CHECK_DELAY_NANOS,
+                Comparators.min(backoff.getTimeout().dividedBy(MIN_PROBES_PER_TIMEOUT), MAX_PROBE_INTERVAL)
+                        .toNanos());
+    }
+
+    private void recordActivity() {
+        activityNanos = clock.getNanos();
+        backoff.recordActivity();
+    }
+
     private void scheduleCheck(long delayNanos) {
         stragglerTimer.expireWithin(Math.clamp(delayNanos, MIN_CHECK_DELAY_NANOS, MAX_CHECK_DELAY_NANOS));
     }
@@ -231,6 +276,7 @@ final class JobRun implements JobState {
 
     private void removeCall(Call<?> call) {
         runningCalls.remove(call);
+        call.probe.cancel(true);
         if (call.isStraggler) {
             health.removeStraggler(call.attempt.getWorkerId());
         } else {
@@ -241,6 +287,7 @@ final class JobRun implements JobState {
     private void stopCalls() {
         assignmentTimer.cancel();
         stragglerTimer.cancel();
+        stallTimer.cancel();
         for (Call<?> call : List.copyOf(runningCalls)) {
             removeCall(call);
             call.result.cancel(true);
@@ -253,6 +300,10 @@ final class JobRun implements JobState {
         final long startNanos = clock.getNanos();
         final ListenableFuture<R> result;
         boolean isStraggler;
+        Future<?> probe = Futures.immediateVoidFuture();
+
+        @Nullable
+        Long marker;
 
         Call(Attempt<R> attempt) {
             this.attempt = attempt;
@@ -266,6 +317,26 @@ final class JobRun implements JobState {
         long getNanosUntilHedge() {
             long elapsedNanos = getElapsedNanos();
             return attempt.getHedgeDelayNanos(elapsedNanos) - elapsedNanos;
+        }
+
+        void startProbe() {
+            if (probe.isDone()) {
+                attempt.startActivityProbe().ifPresentOrElse(this::watchProbe, JobRun.this::recordActivity);
+            }
+        }
+
+        private void watchProbe(ListenableFuture<Long> response) {
+            probe = response;
+            response.addListener(() -> handleEvent(() -> acceptProbe(response)), events);
+        }
+
+        private void acceptProbe(Future<Long> response) {
+            if (response.state() == Future.State.SUCCESS) {
+                if (marker != null && !marker.equals(response.resultNow())) {
+                    recordActivity();
+                }
+                marker = response.resultNow();
+            }
         }
 
         void penalizeWorker() {

@@ -11,6 +11,8 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.ActivityRequest;
+import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.BulkPort;
@@ -178,6 +180,15 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             preemptions.preemptRequests(request.getPassId());
             return Acknowledgement.getDefaultInstance();
         });
+    }
+
+    @Override
+    public void getActivity(ActivityRequest request, StreamObserver<ActivityResponse> observer) {
+        RpcCalls.respond(
+                observer,
+                () -> ActivityResponse.newBuilder()
+                        .setMarker(executor.sumProcessorNanos(request.getQueueKey()))
+                        .build());
     }
 
     @Override
