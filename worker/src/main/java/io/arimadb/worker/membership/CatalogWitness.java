@@ -1,6 +1,9 @@
 package io.arimadb.worker.membership;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.RpcCalls;
@@ -8,10 +11,11 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * Remembers how far the catalog has progressed, so that coordinators whose disks were rolled back learn it from this
@@ -23,14 +27,21 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     private final Path file;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread saverThread;
+    private final Supplier<String> clusterId;
+    private final Object fileLock = new Object();
     private volatile CatalogPosition latestPosition;
 
-    CatalogWitness(Path dataDirectory) {
+    /** Guarded by {@link #fileLock}. */
+    private CatalogPosition savedPosition;
+
+    /** @param clusterId that of this worker; empty before its first registration */
+    CatalogWitness(Path dataDirectory, Supplier<String> clusterId) {
+        this.clusterId = clusterId;
         file = dataDirectory.resolve("catalog-position");
-        CatalogPosition savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
+        savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
                 .orElse(CatalogPosition.getDefaultInstance());
         latestPosition = savedPosition;
-        saverThread = Thread.ofPlatform().daemon().name("catalog-witness").start(() -> savePositions(savedPosition));
+        saverThread = Thread.ofPlatform().daemon().name("catalog-witness").start(this::savePositions);
     }
 
     CatalogPosition getLatestPosition() {
@@ -49,23 +60,43 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     }
 
     @Override
+    public void savePosition(CatalogPosition position, StreamObserver<CatalogPosition> observer) {
+        RpcCalls.respond(observer, () -> {
+            if (!position.getClusterId().equals(clusterId.get())) {
+                throw new ArimadbException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the position belongs to cluster \"%s\", but this worker to cluster \"%s\""
+                                .formatted(position.getClusterId(), clusterId.get()));
+            }
+            recordPosition(position);
+            return saveAtLeast(position);
+        });
+    }
+
+    @Override
     public void close() {
         closed.countDown();
         Uninterruptibles.joinUninterruptibly(saverThread, SAVE_INTERVAL);
     }
 
-    private void savePositions(CatalogPosition initialPosition) {
-        AtomicReference<CatalogPosition> savedPosition = new AtomicReference<>(initialPosition);
-        GuardedTask saving = new GuardedTask("save the catalog position", () -> {
-            CatalogPosition position = latestPosition;
-            if (!position.equals(savedPosition.get())) {
-                CatalogPositions.FILE_FORMAT.replaceFile(file, position);
-                savedPosition.set(position);
-            }
-        });
+    private void savePositions() {
+        GuardedTask saving = new GuardedTask("save the catalog position", () -> saveAtLeast(latestPosition));
         for (boolean isClosed = false; !isClosed; ) {
             isClosed = Uninterruptibles.awaitUninterruptibly(closed, SAVE_INTERVAL);
             saving.run();
+        }
+    }
+
+    /** Returns the durable position. One write serves all callers that waited for the previous one. */
+    @CanIgnoreReturnValue
+    private CatalogPosition saveAtLeast(CatalogPosition required) throws IOException {
+        synchronized (fileLock) {
+            if (CatalogPositions.isAfter(required, savedPosition)) {
+                CatalogPosition position = latestPosition;
+                CatalogPositions.FILE_FORMAT.replaceFile(file, position);
+                savedPosition = position;
+            }
+            return savedPosition;
         }
     }
 }

@@ -66,7 +66,7 @@ public final class WorkerMembership implements AutoCloseable {
             Supplier<List<SegmentUsage>> segmentUsage,
             LongSupplier lostBlockCount) {
         this.identityFile = new IdentityFile(dataDirectory);
-        this.witness = new CatalogWitness(dataDirectory);
+        this.witness = new CatalogWitness(dataDirectory, this::getClusterId);
         this.address = advertisedAddress;
         this.channels = channels;
         this.directory = directory;

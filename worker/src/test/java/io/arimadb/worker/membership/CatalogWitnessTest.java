@@ -1,0 +1,46 @@
+package io.arimadb.worker.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.WitnessServiceGrpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogWitnessTest {
+    private static final String HOST = "127.0.0.1";
+
+    @Test
+    void savesTheLatestPositionOfItsClusterBeforeItReplies(@TempDir Path directory) throws IOException {
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own");
+                RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
+                RpcChannels channels = new RpcChannels(null)) {
+            var stub = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())));
+            CatalogPosition latest = createPosition("own", 7);
+
+            assertThat(stub.savePosition(latest)).isEqualTo(latest);
+            assertThat(CatalogPositions.FILE_FORMAT.readMessage(directory.resolve("catalog-position")))
+                    .isEqualTo(latest);
+            assertThat(stub.savePosition(createPosition("own", 6))).isEqualTo(latest);
+            assertThatThrownBy(() -> stub.savePosition(createPosition("other", 8)))
+                    .hasMessageContaining("belongs to cluster \"other\"");
+            assertThat(witness.getLatestPosition()).isEqualTo(latest);
+        }
+    }
+
+    private static CatalogPosition createPosition(String clusterId, long logIndex) {
+        return CatalogPosition.newBuilder()
+                .setClusterId(clusterId)
+                .setTerm(1)
+                .setLogIndex(logIndex)
+                .build();
+    }
+}
