@@ -31,6 +31,9 @@ The extended protocol knows that the statement is alone because Sync is the next
 `ConcurrentRemovalTest`, `TransactionTest.singleDeleteCountsTheRowsThatItsCommitRemoves`,
 `ProtocolTest.checksADeleteAtSyncOnceTheClientHasItsRowCount`.
 
+The history checker runs `OverlappingWrites` beside its other clients, under the same faults. That adds a client, and leaves the
+others' operations and seeds as they were.
+
 ## Cost
 
 A transaction of several statements can now fail with 40001 in READ COMMITTED. It keeps the disk space of the version that it read

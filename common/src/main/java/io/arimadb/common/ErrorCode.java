@@ -3,6 +3,8 @@ package io.arimadb.common;
 /** Stable failure codes. Each has the SQLSTATE that a client sees and a category that decides on retries. */
 public enum ErrorCode {
     FEATURE_NOT_SUPPORTED("0A000", Category.USER),
+    /** A prepared query would return other columns than it has described. */
+    RESULT_TYPE_CHANGED("0A000", Category.USER),
     PROTOCOL_VIOLATION("08P01", Category.USER),
     CARDINALITY_VIOLATION("21000", Category.USER),
     /** The rows cannot be fitted: too few, constant, duplicated, not finite or with gaps. */

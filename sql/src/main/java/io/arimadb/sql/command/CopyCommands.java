@@ -1,5 +1,6 @@
 package io.arimadb.sql.command;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -15,10 +16,13 @@ import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
 import java.util.List;
 
 /** Runs COPY. */
@@ -46,8 +50,12 @@ public record CopyCommands(
     /** Sends the rows in storage order, without the query engine. */
     public String copyTableOut(Statement.CopyTableOut copy) {
         try (ReadView view = context.getTransaction().openView()) {
-            ColumnSelection selection =
-                    ColumnSelection.of(view.getTable(copy.tableName()).schema(), copy.columnNames());
+            TableSchema schema = view.getTable(copy.tableName()).schema();
+            ColumnSelection selection = ColumnSelection.of(
+                    schema,
+                    copy.columnNames().isEmpty()
+                            ? Lists.transform(TableColumns.getVisibleColumns(schema), Column::name)
+                            : copy.columnNames());
             List<ResultColumn> columns = selection.getColumns().stream()
                     .map(column -> new ResultColumn(column.name(), ColumnTypes.toPgType(column.type())))
                     .toList();

@@ -58,11 +58,11 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
 
     public Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes) {
         PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
-        return new Plan(
-                query.getParameterTypes(),
-                null,
-                parameters -> Result.ofTag(
-                        formatTag(insertQueryRows(insert.tableName(), insert.columnNames(), query, parameters))));
+        return new Plan(query.getParameterTypes(), null, parameters -> {
+            query.refreshPlan(context);
+            return Result.ofTag(
+                    formatTag(insertQueryRows(insert.tableName(), insert.columnNames(), query, parameters)));
+        });
     }
 
     /** Appends the result of {@code query} and returns its row count. */

@@ -10,7 +10,9 @@ import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.token.SqlQuoting;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
@@ -38,6 +40,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     private String createTableAs(
             Statement.CreateTableAs create, PreparedQuery query, List<@Nullable Object> parameters) {
         if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
+            query.refreshPlan(context);
             defineTable(create.tableName(), deriveSchema(create, query.getColumns()));
             if (create.withData()) {
                 return "SELECT "
@@ -50,6 +53,12 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
 
     private void defineTable(String tableName, TableSchema schema) {
         PgCatalog.checkTableName(tableName);
+        if (TableColumns.getVisibleColumns(schema).size() < schema.columns().size()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_TABLE_DEFINITION,
+                    "the time column \"%s\" is reserved for the output tables of madlib.arima_train"
+                            .formatted(TableColumns.HIDDEN_KEY));
+        }
         context.getTransaction().createTable(tableName, schema);
     }
 
@@ -72,9 +81,28 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         Column timeColumn = context.getTransaction()
                 .getWritableSchema(create.tableName(), Privilege.INSERT)
                 .getTimeColumn();
+        if (create.predicate() != null) {
+            var _ = engine.prepare(
+                    "SELECT 1 FROM public.%s WHERE (%s)"
+                            .formatted(SqlQuoting.quoteIdentifier(create.tableName()), create.predicate()),
+                    List.of(),
+                    context);
+        }
         context.sendNotice("CREATE INDEX has no effect; table \"%s\" is indexed only by its time column \"%s\""
                 .formatted(create.tableName(), timeColumn.name()));
         return "CREATE INDEX";
+    }
+
+    /** The tables must exist, since a command of one word that follows without a semicolon reads as a table name. */
+    public String ignoreMaintenance(Statement.Maintenance maintenance) {
+        try (ReadView view = context.getTransaction().openView()) {
+            for (String tableName : maintenance.tableNames()) {
+                if (PgCatalog.findView("", tableName).isEmpty()) {
+                    var _ = view.getTable(tableName);
+                }
+            }
+        }
+        return maintenance.commandTag();
     }
 
     public String dropTables(Statement.DropTables drop) {

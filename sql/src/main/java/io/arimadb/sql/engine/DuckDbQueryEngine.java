@@ -124,6 +124,15 @@ public final class DuckDbQueryEngine implements QueryEngine {
         }
 
         @Override
+        public void refreshPlan(QueryContext context) {
+            try (StatementScope scope = new StatementScope(coordinator, context)) {
+                if (!plan.isCurrent(scope)) {
+                    plan = compilePlan(sql, getParameterTypes(), compiledScales, scope);
+                }
+            }
+        }
+
+        @Override
         public RowCursor execute(List<@Nullable Object> parameters, QueryContext context) {
             StatementScope scope = new StatementScope(coordinator, context);
             try {
@@ -144,7 +153,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         private void recompilePlan(Map<Integer, Integer> scales, StatementScope scope) {
             QueryPlan newPlan = compilePlan(sql, getParameterTypes(), scales, scope);
             if (!newPlan.getColumns().equals(getColumns())) {
-                throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+                throw new ArimadbException(ErrorCode.RESULT_TYPE_CHANGED, "cached plan must not change result type");
             }
             plan = newPlan;
             compiledScales = scales;

@@ -9,12 +9,30 @@ import io.arimadb.sql.SqlLimits;
 public record ClientChannel(MessageReader reader, MessageWriter writer) {
     /** Sends an error or a notice at once. */
     public void sendReport(Severity severity, String sqlState, String message) {
+        beginReport(severity, sqlState, message);
+        endReport();
+    }
+
+    /** Sends the error of a statement at once. */
+    public void sendError(ArimadbException error) {
+        beginReport(Severity.ERROR, error.getCode().getSqlState(), error.getMessage());
+        if (error.getCode() == ErrorCode.RESULT_TYPE_CHANGED) {
+            // pgJDBC and asyncpg discard their cached statement only if the error names this routine of PostgreSQL.
+            writer.writeByte('R').writeString("RevalidateCachedQuery");
+        }
+        endReport();
+    }
+
+    private void beginReport(Severity severity, String sqlState, String message) {
         writer.beginMessage(
                 severity.compareTo(Severity.ERROR) < 0 ? ServerMessage.NOTICE_RESPONSE : ServerMessage.ERROR_RESPONSE);
         writer.writeByte('S').writeString(severity.name());
         writer.writeByte('V').writeString(severity.name());
         writer.writeByte('C').writeString(sqlState);
         writer.writeByte('M').writeString(message);
+    }
+
+    private void endReport() {
         writer.writeByte(0).endMessage();
         writer.flush();
     }

@@ -11,6 +11,9 @@ public interface PreparedQuery {
 
     List<ResultColumn> getColumns();
 
+    /** Plans the query again if one of its tables was replaced. Unlike an execution, this may change its columns. */
+    void refreshPlan(QueryContext context);
+
     /**
      * Starts the query. Each function with side effects has run exactly once when this returns. Interrupting the
      * thread cancels the query.

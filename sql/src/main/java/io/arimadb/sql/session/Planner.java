@@ -33,6 +33,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
             case Statement.CreateTable create -> Plan.ofCommand(() -> tables.createTable(create));
             case Statement.CreateTableAs create -> tables.planCreateTableAs(create, declaredTypes);
             case Statement.CreateIndex create -> Plan.ofCommand(() -> tables.ignoreIndex(create));
+            case Statement.Maintenance maintenance -> Plan.ofCommand(() -> tables.ignoreMaintenance(maintenance));
             case Statement.DropTables drop -> Plan.ofCommand(() -> tables.dropTables(drop));
             case Statement.Truncate truncate -> Plan.ofCommand(() -> tables.truncateTables(truncate));
             case Statement.InsertValues insert -> inserts.planInsertValues(insert, declaredTypes);

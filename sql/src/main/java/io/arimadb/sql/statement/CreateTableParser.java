@@ -128,7 +128,7 @@ final class CreateTableParser {
 
     private void refuseConstraint() {
         if (cursor.acceptWords("constraint")) {
-            cursor.readToken();
+            var _ = cursor.readIdentifier();
         }
         String constraint = CONSTRAINTS_BY_FIRST_WORD.get(cursor.peekToken().value());
         if (constraint != null && cursor.peekToken().kind() == Token.Kind.WORD) {

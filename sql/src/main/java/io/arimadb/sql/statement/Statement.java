@@ -117,7 +117,10 @@ public sealed interface Statement {
             implements WriteStatement {}
 
     /** CREATE INDEX, which pandas sends by default. It has no effect. */
-    record CreateIndex(String tableName) implements WriteStatement {}
+    record CreateIndex(String tableName, @Nullable String predicate) implements WriteStatement {}
+
+    /** ANALYZE or VACUUM of some tables. It has no effect. */
+    record Maintenance(String commandTag, List<String> tableNames) implements Statement {}
 
     /** DROP TABLE. */
     record DropTables(List<String> tableNames, boolean ifExists) implements WriteStatement {}

@@ -127,7 +127,7 @@ public final class StatementParser {
                 cursor.expectWords("from", "stdin");
                 yield new Statement.Restore();
             }
-            case "analyze", "vacuum" -> parseMaintenance(cursor, command);
+            case "analyze", "vacuum" -> MaintenanceParser.parseMaintenance(cursor, command);
             case "update" -> throw TokenCursor.createUnsupportedError("UPDATE", CORRECTION_HINT);
             default ->
                 throw new ArimadbException(
@@ -140,18 +140,10 @@ public final class StatementParser {
             return new CreateTableParser(cursor).parseCreateTable();
         }
         if (cursor.acceptWords("index")) {
-            return parseCreateIndex(cursor);
+            return MaintenanceParser.parseCreateIndex(cursor);
         }
         expectUser(cursor, cursor.acceptWords("or", "replace") ? "CREATE OR REPLACE" : "CREATE");
         return new UserParser(cursor).parseCreateUser();
-    }
-
-    private static Statement parseCreateIndex(TokenCursor cursor) {
-        cursor.readUntil(token -> token.isWord("on"));
-        cursor.expectWords("on");
-        String tableName = cursor.readTableName();
-        cursor.readUntil(_ -> false);
-        return new Statement.CreateIndex(tableName);
     }
 
     private static Statement parseAlter(TokenCursor cursor) {
@@ -186,11 +178,5 @@ public final class StatementParser {
         List<String> tableNames = cursor.readList(cursor::readTableName);
         cursor.acceptAnyWord("cascade", "restrict");
         return tableNames.stream().distinct().toList();
-    }
-
-    /** Compaction is automatic and there are no planner statistics, but load scripts often end with these commands. */
-    private static Statement parseMaintenance(TokenCursor cursor, String command) {
-        cursor.readUntil(_ -> false);
-        return new Statement.NoOperation(Ascii.toUpperCase(command));
     }
 }

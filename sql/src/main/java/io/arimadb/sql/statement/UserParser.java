@@ -17,7 +17,12 @@ final class UserParser {
     }
 
     Statement parseCreateUser() {
+        boolean isKeyword = cursor.isAtAnyWord("current_user", "session_user", "current_role");
         String name = cursor.readIdentifier();
+        if (isKeyword || name.equals("public")) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "user name \"%s\" is reserved".formatted(name));
+        }
         readOptions();
         if (password == null) {
             throw new ArimadbException(

@@ -8,18 +8,21 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.SSLSocket;
 
 /** A client's byte stream, in which another thread can look ahead for the end while the session's thread is busy. */
 final class ClientInput extends InputStream {
     /** The end of a stream is not found behind more pipelined messages than this. */
     private static final int MAX_LOOKAHEAD_BYTES = 64 << 10;
 
+    private static final int SHUTDOWN_POLL_MILLIS = 250;
     private static final int LOOKAHEAD_TIMEOUT_MILLIS = 1;
 
     private final Socket socket;
     private final BufferedInputStream input;
     private final Lock lock = new ReentrantLock();
     private volatile int timeoutMillis;
+    private volatile boolean isShutDown;
 
     ClientInput(Socket socket) throws IOException {
         this.socket = socket;
@@ -41,11 +44,38 @@ final class ClientInput extends InputStream {
     public int read(byte[] target, int offset, int maxCount) throws IOException {
         lock.lock();
         try {
+            if (socket instanceof SSLSocket) {
+                return readUntilShutdown(target, offset, maxCount);
+            }
             socket.setSoTimeout(timeoutMillis);
             return input.read(target, offset, maxCount);
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Makes a waiting read, and all later ones, return the end of the stream. The socket can still send. */
+    void shutDown() throws IOException {
+        isShutDown = true;
+        if (!(socket instanceof SSLSocket)) {
+            socket.shutdownInput();
+        }
+    }
+
+    /** Polls, because TLS 1.2 closes both directions when the input ends. */
+    private int readUntilShutdown(byte[] target, int offset, int maxCount) throws IOException {
+        int pollMillis = timeoutMillis == 0 ? SHUTDOWN_POLL_MILLIS : Math.min(timeoutMillis, SHUTDOWN_POLL_MILLIS);
+        socket.setSoTimeout(pollMillis);
+        for (long waitedMillis = pollMillis; !isShutDown; waitedMillis += pollMillis) {
+            try {
+                return input.read(target, offset, maxCount);
+            } catch (SocketTimeoutException e) {
+                if (timeoutMillis > 0 && waitedMillis >= timeoutMillis) {
+                    throw e;
+                }
+            }
+        }
+        return -1;
     }
 
     /** Returns whether the connection has ended. It consumes nothing, and returns false while another thread reads. */

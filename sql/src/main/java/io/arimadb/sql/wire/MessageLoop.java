@@ -10,7 +10,6 @@ import io.arimadb.sql.protocol.ClientMessage;
 import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.protocol.Payload;
 import io.arimadb.sql.protocol.ServerMessage;
-import io.arimadb.sql.protocol.Severity;
 import io.arimadb.sql.session.NextStep;
 import io.arimadb.sql.session.Portal;
 import io.arimadb.sql.session.PreparedStatement;
@@ -105,7 +104,7 @@ final class MessageLoop {
             isAwaitingSync = true;
             Metrics.counter("arimadb.sql.errors", "sqlstate", error.getCode().getSqlState())
                     .increment();
-            channel.sendReport(Severity.ERROR, error.getCode().getSqlState(), error.getMessage());
+            channel.sendError(error);
         } finally {
             cancellation.finishStatement();
         }

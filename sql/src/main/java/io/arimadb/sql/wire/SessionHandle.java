@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of a session that other threads see and can end. Thread-safe. */
 final class SessionHandle {
     /** The time for a terminated session to send its last error. */
-    private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
+    private static final Duration CLOSE_DELAY = Duration.ofSeconds(5);
 
     private static final Duration DISCONNECTION_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final String ACTIVE_STATE = "active";
@@ -122,7 +122,7 @@ final class SessionHandle {
     void terminateSession(String reason) {
         terminationReason = reason;
         cancellation.cancelStatement(reason);
-        ConnectionListener.closeQuietly(socket::shutdownInput);
+        ConnectionListener.closeQuietly(input::shutDown);
         var _ = timer.schedule(
                 () -> ConnectionListener.closeQuietly(socket), CLOSE_DELAY.toMillis(), TimeUnit.MILLISECONDS);
     }

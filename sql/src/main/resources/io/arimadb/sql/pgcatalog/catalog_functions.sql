@@ -28,11 +28,12 @@ CREATE MACRO parse_identifier(x) AS
     CASE WHEN prefix(x, '"') THEN replace(x[2:-2], '""', '"') ELSE lower(x) END;
 CREATE MACRO postgres_parse_ident(qualified_name) AS list_transform(
     regexp_extract_all(qualified_name, '(?:"[^"]*")+|[^".\s]+'), lambda part: parse_identifier(part));
+CREATE MACRO list_relation_names() AS TABLE
+    SELECT relation_id, relation_name FROM arimadb_scan('relations')
+    UNION ALL VALUES (1247::UINTEGER, 'pg_type'), (1255::UINTEGER, 'pg_proc'), (1259::UINTEGER, 'pg_class'),
+        (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension');
 CREATE MACRO postgres_to_regclass(requested) AS (
-    SELECT min(relation_id)
-    FROM (SELECT relation_id, relation_name FROM arimadb_scan('relations')
-        UNION ALL VALUES (1247::UINTEGER, 'pg_type'), (1255::UINTEGER, 'pg_proc'), (1259::UINTEGER, 'pg_class'),
-            (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension'))
+    SELECT min(relation_id) FROM list_relation_names()
     WHERE relation_name = parse_identifier(regexp_replace(requested, '^"?(public|pg_catalog)"?\.', '')));
 CREATE MACRO get_relation_id(requested) AS coalesce(
     TRY_CAST(requested AS UINTEGER),
@@ -40,7 +41,7 @@ CREATE MACRO get_relation_id(requested) AS coalesce(
     error('relation "' || requested || '" does not exist'));
 CREATE MACRO postgres_cast_regclass
     (requested VARCHAR) AS get_relation_id(requested),
-    (requested) AS (SELECT relation_name FROM arimadb_scan('relations') WHERE relation_id = requested);
+    (requested) AS (SELECT java_quote_identifier(min(relation_name)) FROM list_relation_names() WHERE relation_id = requested);
 CREATE MACRO postgres_format_type(requested, modifier) AS
     (SELECT sql_name FROM arimadb_scan('types') WHERE type_id = requested);
 CREATE MACRO postgres_to_regtype(requested) AS
@@ -71,6 +72,10 @@ CREATE MACRO has_relation_privilege(requested_user, requested_id, requested_type
     FROM (SELECT *, owner_name = requested_user OR list_contains(
             (SELECT list(user_name) FROM arimadb_scan('users') WHERE is_administrator), requested_user) AS can_grant
         FROM relation_privileges WHERE relation_id = requested_id));
+-- Every user may call every function. psqlODBC crashes if its query for a function's parameters fails.
+CREATE MACRO postgres_has_function_privilege
+    (requested_function, privilege_list) AS true,
+    (requested_role, requested_function, privilege_list) AS true;
 CREATE MACRO postgres_has_table_privilege
     (requested_table, privilege_list) AS
         has_relation_privilege(postgres_current_user(), get_relation_id(requested_table), parse_privileges(privilege_list)),

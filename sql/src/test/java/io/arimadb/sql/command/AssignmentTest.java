@@ -41,7 +41,7 @@ class AssignmentTest extends SqlTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"* FROM t", "ts, min(price) AS price FROM t GROUP BY ts"})
+    @ValueSource(strings = {"* FROM t", "ts, price FROM t", "ts, min(price) AS price FROM t GROUP BY ts"})
     void copyOfANumericColumnIsNumeric(String query) throws SQLException {
         execute("CREATE TABLE t (ts bigint, price numeric); INSERT INTO t VALUES (1, 0.29)");
         execute("CREATE TABLE u AS SELECT " + query);

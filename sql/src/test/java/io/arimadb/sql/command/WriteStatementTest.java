@@ -57,6 +57,42 @@ class WriteStatementTest extends SqlTestBase {
         assertThat(queryRows("SELECT price FROM t")).containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ANALYZE",
+                "ANALYZE VERBOSE t (ts)",
+                "VACUUM (FULL, ANALYZE) t, pg_class",
+                "CREATE INDEX ON t (ts)",
+                "CREATE INDEX i ON t USING btree (ts DESC) INCLUDE (ts) WITH (fillfactor = 70) WHERE ts > 0"
+            })
+    void commandWithoutEffectDoesNotHideTheNextStatement(String command) throws SQLException {
+        execute("CREATE TABLE t (ts bigint);" + command);
+
+        assertSqlError("42601", () -> execute(command + "\nDROP TABLE t"));
+        assertSqlError(command.equals("ANALYZE") ? "42P01" : "42601", () -> execute(command + "\nCOMMIT"));
+    }
+
+    @Test
+    void hidesTheRowIdOnlyInMadlibTables() throws Exception {
+        execute("CREATE TABLE t (value float8, _row_id bigint); INSERT INTO t VALUES (1.5, 7)");
+        assertThat(queryRows("TABLE t")).containsExactly("1.5|7");
+        assertSqlError("42P16", () -> execute("CREATE TABLE u (mean float8, _row_id bigint)"));
+
+        execute("DROP TABLE t; SELECT arima_generate('t', 100)");
+        execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, false, ARRAY[1, 0, 0])");
+        execute("DROP TABLE u_summary, u_residual");
+        StringWriter output = new StringWriter();
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY u TO STDOUT CSV HEADER", output);
+        assertThat(output.toString()).startsWith("ar_params,ar_std_errors\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"public", "\"public\"", "current_user"})
+    void refusesAUserNameThatGrantWouldMisread(String name) {
+        assertSqlError("22023", () -> execute("CREATE USER %s PASSWORD 'password'".formatted(name)));
+    }
+
     @Test
     void commitsNothingOfACopyWithABadRow() throws Exception {
         execute("CREATE TABLE t (ts bigint, value float8 NOT NULL)");

@@ -140,6 +140,16 @@ class PushdownEquivalenceTest extends SqlTestBase {
         assertThat(selectTimes("t", condition)).isEqualTo(expectedTimes);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t JOIN u USING (ts)", "u RIGHT JOIN t USING (ts)", "(TABLE t) x NATURAL JOIN u"})
+    void comparesAMergedColumnInItsCommonType(String join) throws SQLException {
+        execute("CREATE TABLE t AS SELECT timestamp '2024-01-03' AS ts");
+        execute("CREATE TABLE u AS SELECT date '2024-01-03' AS ts, 'holiday' AS name");
+
+        assertThat(queryRows("SELECT name FROM %s WHERE ts < '2024-01-03 12:00'".formatted(join)))
+                .containsExactly("holiday");
+    }
+
     @Test
     void filtersByTheCurrentValueOfAParameter() throws SQLException {
         execute(EDGE_VALUES);

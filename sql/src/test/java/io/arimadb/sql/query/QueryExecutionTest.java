@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
@@ -24,6 +26,71 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 class QueryExecutionTest extends SqlTestBase {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH RECURSIVE first AS (TABLE t), t AS (SELECT 42 AS ts) TABLE first",
+                "SELECT ARRAY[interval '1 day'] @> ARRAY[interval '24 hours']",
+                "SELECT (SELECT d) FROM (VALUES (1, interval '1 day')) v(i, d) GROUP BY i, d"
+            })
+    void refusesWhatDuckDbWouldComputeDifferently(String sql) throws SQLException {
+        execute("CREATE TABLE t (ts integer)");
+
+        assertSqlError("0A000", () -> execute(sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CASE (:call) WHEN -1 THEN 1 WHEN -2 THEN 2 END",
+                "SELECT rank() OVER w, count(*) OVER w FROM t WINDOW w AS (ORDER BY (:call))"
+            })
+    void runsACallOnceAlthoughTheParserCopiesIt(String template) throws SQLException {
+        execute("SELECT arima_generate('t', 100)");
+        String countQuery = "SELECT count(DISTINCT search_id) FROM arima_fits";
+        int searchCount = Integer.parseInt(queryRows(countQuery).getFirst());
+        execute(template.replace(":call", "SELECT max(search_id) FROM arima_fit('t', 'value', '(1,0,0)')"));
+
+        assertThat(queryRows(countQuery)).containsExactly(Integer.toString(searchCount + 1));
+    }
+
+    @Test
+    void doesNotRoundAFunctionsIntegerArgument() {
+        assertSqlError("22023", () -> execute("SELECT * FROM arima_delete(1000000.4)"));
+    }
+
+    @Test
+    void readsAnArrayParameterOfIntervalsWithMixedSigns() throws SQLException {
+        try (var statement = connection.prepareStatement("SELECT (?::interval[])[1]::text")) {
+            statement.setObject(1, "{-1 days +23:00}", Types.OTHER);
+            try (var result = statement.executeQuery()) {
+                assertThat(result.next()).isTrue();
+                assertThat(result.getString(1)).isEqualTo("-1 days +23:00:00");
+            }
+        }
+    }
+
+    @Test
+    void driverPreparesAgainAfterItsTableIsReplaced() throws SQLException {
+        execute("CREATE TABLE t AS SELECT 1 AS ts; CREATE TABLE u (ts bigint, value float8)");
+        try (var select = connection.prepareStatement("TABLE t");
+                var insert = connection.prepareStatement("INSERT INTO u TABLE t");
+                Connection owner = EmbeddedCluster.getShared().connect()) {
+            for (int index = 0; index < 6; index++) {
+                select.execute();
+                insert.execute();
+            }
+            execute(owner, "DROP TABLE t; CREATE TABLE t AS SELECT 2 AS ts, 0.5 AS value");
+
+            connection.setAutoCommit(false);
+            assertThat(insert.executeUpdate()).isEqualTo(1);
+            connection.setAutoCommit(true);
+            try (var result = select.executeQuery()) {
+                assertThat(result.getMetaData().getColumnCount()).isEqualTo(2);
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT count(*) FROM generate_series(1, ?::integer)                               | 5          | 5

@@ -15,6 +15,7 @@ import io.arimadb.sql.server.SqlServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,9 +24,13 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import org.postgresql.ssl.NonValidatingFactory;
+import org.postgresql.ssl.WrappedFactory;
 
 class ConnectionSecurityTest extends SqlTestBase {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
@@ -149,6 +154,28 @@ class ConnectionSecurityTest extends SqlTestBase {
             assertThat(queryRows(client, "SELECT 1")).containsExactly("1");
             assertSqlError("28000", () -> connect(server.getPort(), Map.of("sslmode", "disable")));
             assertSqlError("28P01", () -> connect(server.getPort(), Map.of("sslmode", "require", "password", "wrong")));
+        }
+    }
+
+    @Test
+    void terminatedSessionIsToldSoOverTls12(@TempDir Path directory) throws Exception {
+        Map<String, String> properties = Map.of("sslmode", "require", "sslfactory", Tls12Factory.class.getName());
+        try (SqlServer server = startServer(new SqlServerConfig(HOST, 0, createSelfSignedCertificate(directory)));
+                Connection client = connect(server.getPort(), properties);
+                Connection administrator = connect(server.getPort(), properties)) {
+            String processId = queryRows(client, "SELECT pg_backend_pid()").getFirst();
+            execute(administrator, "SELECT pg_terminate_backend(%s)".formatted(processId));
+
+            assertSqlError("57P01", () -> client.unwrap(PGConnection.class).getNotifications(300_000));
+        }
+    }
+
+    /** Offers only TLS 1.2, and accepts any certificate. */
+    public static final class Tls12Factory extends WrappedFactory {
+        public Tls12Factory() throws GeneralSecurityException {
+            SSLContext context = SSLContext.getInstance("TLSv1.2");
+            context.init(null, new TrustManager[] {new NonValidatingFactory.NonValidatingTM()}, null);
+            factory = context.getSocketFactory();
         }
     }
 

@@ -6,6 +6,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -20,10 +21,12 @@ import java.util.stream.Stream;
 public final class Workload implements AutoCloseable {
     private static final int TABLE_COUNT = 5;
     private static final int RECENT_SEARCH_COUNT = 8;
+    private static final Duration OVERLAP_INTERVAL = Duration.ofMillis(500);
 
     private final Endpoint endpoint;
     private final WorkloadOptions options;
     private final SplittableRandom seeds;
+    private final SplittableRandom overlapRandom;
     private final TableNames names = new TableNames();
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final List<WorkloadTable> tables = new CopyOnWriteArrayList<>();
@@ -34,6 +37,7 @@ public final class Workload implements AutoCloseable {
         this.endpoint = endpoint;
         this.options = options;
         this.seeds = new SplittableRandom(options.seed());
+        this.overlapRandom = new SplittableRandom(~options.seed());
         try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {
             for (int index = 0; index < TABLE_COUNT; index++) {
                 tables.add(client.createTable(names::createName, getRowCount(index), LoadOrder.SHUFFLED_ROWS)
@@ -55,14 +59,28 @@ public final class Workload implements AutoCloseable {
         int maxDelayMillis = 100 + options.rowCount() / 2000;
         List<SplittableRandom> generators =
                 Stream.generate(seeds::split).limit(options.clientCount()).toList();
-        Concurrently.applyToEach(generators, options.clientCount(), random -> {
+        List<Runnable> clients = new ArrayList<>();
+        generators.forEach(random -> clients.add(() -> {
             try (WorkloadClient client = new WorkloadClient(endpoint, events::add, random)) {
                 while (condition.getAsBoolean()) {
                     runOperation(client, random);
                     Blocking.sleep(Duration.ofMillis(random.nextInt(maxDelayMillis)));
                 }
             }
-        });
+        }));
+        clients.add(() -> runOverlappingWrites(condition));
+        Concurrently.applyToEach(clients, clients.size(), Runnable::run);
+    }
+
+    private void runOverlappingWrites(BooleanSupplier condition) {
+        try (SqlSession remover = new SqlSession(endpoint, events::add);
+                SqlSession writer = new SqlSession(endpoint, events::add)) {
+            var writes = new OverlappingWrites(remover, writer, names, overlapRandom, events::add);
+            while (condition.getAsBoolean()) {
+                writes.runRound();
+                Blocking.sleep(OVERLAP_INTERVAL);
+            }
+        }
     }
 
     /** Returns a client for operations that must coincide with the steps of a fault. They join this history. */

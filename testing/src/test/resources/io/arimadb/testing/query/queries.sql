@@ -239,3 +239,18 @@ SELECT DISTINCT ON (site, valid) site, valid, ts FROM readings ORDER BY valid, 1
 SELECT regexp_match('abc', '(a|ab)(c|bc)'), regexp_match('ABCD', '(?i)(a|ab)(c|bcd)?'), regexp_replace('a😀b', '(.|..)(.*?)$', '[\1]'), regexp_replace('aab-1', '(\w)\1[a-z0-9-]', '\1');
 SELECT regexp_match('a', 'a', 'g');
 SELECT trim(FROM ' a ') AS t, (ARRAY[1, 2, 3])[2:] AS s, (ARRAY[])::int[] AS a, make_interval(days := 1), NOT NULL, 'a-' ~ '^[a-z0-9_.-]{1,255}$';
+
+-- Intervals that are equal, or that compare otherwise than their fields
+SELECT greatest(interval '153 days', '1 month')::text, least(interval '1 day 2 hours', '48 hours', NULL)::text, greatest(interval '1 mon', '30 days')::text, least(NULL::interval, NULL);
+SELECT (max(interval '1 month') OVER ())::text, (max(interval '30 days') OVER ())::text;
+SELECT (max(d + '1 mon') OVER ())::text, (max(d + '30 days') OVER ())::text, lag(d) OVER (ORDER BY i)::text FROM (VALUES (1, interval '1 day'), (2, '3 hours')) v(i, d) ORDER BY i;
+SELECT (SELECT timestamp '2024-04-01' - d) FROM (VALUES (1, interval '30 days'), (2, '1 month'), (3, NULL), (4, '-1 days +23:00')) v(i, d) ORDER BY i;
+SELECT i, n FROM (VALUES (1, interval '30 days'), (2, '1 month')) v(i, d), LATERAL (SELECT count(*) AS n FROM generate_series(1, 40) g WHERE date '2024-03-01' + g < date '2024-03-01' + v.d) l ORDER BY i;
+SELECT i, max(g) FROM (VALUES (1, interval '30 days'), (2, '1 month')) v(i, d), generate_series(timestamp '2024-03-01', timestamp '2024-03-01' + d, '1 day') g GROUP BY i ORDER BY i;
+SELECT d::text, (SELECT d + interval '1 day')::text FROM (VALUES (interval '30 days'), ('2 months')) v(d) GROUP BY d ORDER BY 1;
+
+-- Exact numerics in buckets and frames, and the names of catalog objects
+SELECT width_bucket(0.29, 0, 1, 100), width_bucket(0.29::float8, 0, 1, 100), width_bucket(-1.5, 0, 1, 10), width_bucket(10.0, 10, 0, 4), width_bucket(0.0, 10, 0, 4);
+SELECT count(*) OVER (ORDER BY x RANGE 0.1 PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 0.05 PRECEDING AND 1 FOLLOWING) FROM (VALUES (0.3), (0.4)) k(x) ORDER BY x;
+SELECT 'readings'::regclass::text AS table_name, 'pg_class'::regclass::text AS catalog_name, 'int4'::regtype::text AS type_name;
+SELECT has_function_privilege(0, 'EXECUTE') IS NOT FALSE AS is_allowed;

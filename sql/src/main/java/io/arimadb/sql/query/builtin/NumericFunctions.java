@@ -114,6 +114,19 @@ final class NumericFunctions {
         return (int) Math.clamp(Math.floor(bucketCount * (value - low) / (high - low)) + 1, 0, bucketCount + 1.0);
     }
 
+    /** Is {@link #findBucket} without binary error. */
+    public static int findDecimalBucket(double value, double low, double high, int bucketCount) {
+        int bucket = findBucket(value, low, high, bucketCount);
+        if (Double.isInfinite(value)) {
+            return bucket;
+        }
+        BigDecimal position = toDecimal(value)
+                .subtract(toDecimal(low))
+                .multiply(BigDecimal.valueOf(bucketCount))
+                .divide(toDecimal(high).subtract(toDecimal(low)), 0, RoundingMode.FLOOR);
+        return (int) Math.clamp(position.doubleValue() + 1, 0, bucketCount + 1.0);
+    }
+
     public static long checkSize(long size) {
         SqlLimits.checkLimit("the requested length", size, MAX_VALUE_SIZE);
         return size;

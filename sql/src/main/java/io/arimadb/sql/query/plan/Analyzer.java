@@ -2,6 +2,7 @@ package io.arimadb.sql.query.plan;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.sql.function.Functions;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.relation.SqlFunction;
@@ -9,7 +10,9 @@ import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.query.syntax.ColumnNames;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.view.Views;
+import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +44,12 @@ final class Analyzer {
     }
 
     private void analyzeQuery(Node query) {
-        for (Node commonTable : query.getNode("cte_map").getNodes("map")) {
+        List<Node> definitions = query.getNode("cte_map").getNodes("map");
+        for (int index = 0; index < definitions.size(); index++) {
+            Node commonTable = definitions.get(index);
+            if (query.isTrue(SqlParser.MAY_BE_RECURSIVE)) {
+                checkNoForwardReference(commonTable, definitions.subList(index + 1, definitions.size()));
+            }
             analyzeTree(commonTable);
             commonTableNames.add(commonTable.getText("key"));
             commonTables.add(commonTable.setField("key", encodeCommonTableName(commonTable.getText("key"))));
@@ -55,6 +63,24 @@ final class Analyzer {
                 query.getChildren("cte_map").forEach(this::analyzeTree);
             }
             default -> throw createUnsupportedError("a data-modifying statement in a query");
+        }
+    }
+
+    /** With RECURSIVE, a name hides a table in the whole WITH clause, but DuckDB resolves only earlier definitions. */
+    private static void checkNoForwardReference(Node commonTable, List<Node> remainingDefinitions) {
+        for (Node definition : remainingDefinitions) {
+            String name = definition.getText("key");
+            boolean isDefinedInside = commonTable.getChildren().stream()
+                    .anyMatch(child ->
+                            child.containsMatch(node -> node.getText("cte_name").equals(name)
+                                    || node.getText("key").equals(name)));
+            if (!isDefinedInside
+                    && commonTable.containsMatch(node -> node.hasType("BASE_TABLE")
+                            && !node.hasValue("schema_name")
+                            && node.getText("table_name").equals(name))) {
+                throw createUnsupportedError(
+                        "a reference to \"%s\" before its definition in WITH RECURSIVE".formatted(name));
+            }
         }
     }
 
@@ -80,7 +106,8 @@ final class Analyzer {
         moveFunctionToFromClause(select);
         ColumnNames.assignAliases(select);
         select.getChildren("cte_map", "from_table").forEach(this::analyzeTree);
-        resolveTable(select.getNode("from_table"), select);
+        Node from = select.getNode("from_table");
+        resolveTable(from, select, new MergedColumns(from, this::findSchema));
     }
 
     /** Rewrites {@code SELECT f(...)} to {@code SELECT * FROM f(...)}. */
@@ -101,24 +128,34 @@ final class Analyzer {
         }
     }
 
-    private void resolveTable(Node table, Node select) {
+    private Optional<TableSchema> findSchema(Node table) {
+        String name = table.getText("table_name");
+        return table.hasType("BASE_TABLE")
+                        && !table.hasValue("column_name_alias")
+                        && !commonTableNames.contains(name)
+                        && Set.of("", "public").contains(table.getText("schema_name"))
+                ? compiler.getScope().getTables().findTable(name).map(TableDescription::schema)
+                : Optional.empty();
+    }
+
+    private void resolveTable(Node table, Node select, MergedColumns mergedColumns) {
         if (table.hasValue("sample") || select.hasValue("sample")) {
             throw createUnsupportedError("TABLESAMPLE");
         }
         switch (table.getText("type")) {
             case "EMPTY", "SUBQUERY", "EXPRESSION_LIST" -> analyzeTree(table);
             case "JOIN" -> {
-                resolveTable(table.getNode("left"), select);
-                resolveTable(table.getNode("right"), select);
+                resolveTable(table.getNode("left"), select, mergedColumns);
+                resolveTable(table.getNode("right"), select, mergedColumns);
                 table.getChildren("left", "right").forEach(this::analyzeTree);
             }
-            case "BASE_TABLE" -> resolveName(table, select);
+            case "BASE_TABLE" -> resolveName(table, select, mergedColumns);
             case "TABLE_FUNCTION" -> resolveFunction(table);
             default -> throw createUnsupportedError("this kind of FROM item");
         }
     }
 
-    private void resolveName(Node table, Node select) {
+    private void resolveName(Node table, Node select, MergedColumns mergedColumns) {
         String name = table.getText("table_name");
         String schema = table.getText("schema_name");
         setDefaultAlias(table, name);
@@ -141,7 +178,8 @@ final class Analyzer {
                     pushesDown ? select : Nodes.createSelect(Nodes.createStar(), List.of()),
                     table,
                     compiler,
-                    commonTables);
+                    commonTables,
+                    mergedColumns);
             compiler.replaceTable(
                     table,
                     view.isPresent()
@@ -162,7 +200,7 @@ final class Analyzer {
             if (hasOrdinality) {
                 throw createUnsupportedError("WITH ORDINALITY on " + name);
             }
-            compiler.replaceTable(table, FunctionSource.create(function.get(), call, compiler, commonTables));
+            compiler.replaceCall(table, () -> FunctionSource.create(function.get(), call, compiler, commonTables));
         }
     }
 

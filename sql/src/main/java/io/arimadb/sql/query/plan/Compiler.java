@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -22,6 +23,7 @@ import io.arimadb.sql.type.PgType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +42,7 @@ final class Compiler implements Environment {
     private final StatementScope scope;
     private final List<PgType> parameterTypes;
     private final Map<String, Source> sources = new LinkedHashMap<>();
+    private final Map<String, String> sourceNamesByLocation = new HashMap<>();
     private final Set<String> unqualifiedNames = new LinkedHashSet<>();
     private final Map<Integer, Integer> scalesByParameter;
 
@@ -104,6 +107,27 @@ final class Compiler implements Environment {
     void replaceTable(Node table, Source source) {
         String name = Integer.toString(sources.size());
         sources.put(name, source);
+        referToSource(table, name);
+    }
+
+    /**
+     * As {@link #replaceTable}, for a call of a function. The parser copies the operand of a simple CASE and a named window,
+     * and all copies of a call share one source, so that it runs once.
+     */
+    void replaceCall(Node table, Supplier<Source> sourceFactory) {
+        Node located = table.hasLocation() ? table : table.getNode("function");
+        checkState(located.hasLocation(), "the call %s has no position in the text", table);
+        String location = located.getText("query_location");
+        String name = sourceNamesByLocation.get(location);
+        if (name == null) {
+            replaceTable(table, sourceFactory.get());
+            sourceNamesByLocation.put(location, table.getText("source_name"));
+        } else {
+            referToSource(table, name);
+        }
+    }
+
+    private static void referToSource(Node table, String name) {
         table.replaceWith(Node.create()
                 .setField("type", "TABLE_FUNCTION")
                 .setField("source_name", name)

@@ -12,6 +12,8 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.Casts;
+import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -117,6 +119,13 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
 
     private @Nullable Object castArgument(Parameter parameter, Value value, ZoneId timeZone) {
         try {
+            // Rounding an id would select another search or fit.
+            if ((parameter.type() == PgType.INT4 || parameter.type() == PgType.INT8)
+                    && value.object() instanceof Number number
+                    && Casts.isFinite(number)
+                    && Casts.toBigDecimal(number).stripTrailingZeros().scale() > 0) {
+                throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, number + " is not a whole number");
+            }
             return value.castTo(parameter.type(), timeZone);
         } catch (ArimadbException e) {
             throw new ArimadbException(

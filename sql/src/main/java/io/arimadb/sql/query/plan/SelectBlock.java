@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A SELECT as one table in its FROM clause sees it. */
-record SelectBlock(Node select, Node table, Compiler compiler, List<Node> commonTables) {
+record SelectBlock(Node select, Node table, Compiler compiler, List<Node> commonTables, MergedColumns mergedColumns) {
     /** Returns whether the table is the whole FROM clause and no WHERE condition remains. */
     boolean isUnfiltered() {
         return isSingleTable() && !select.hasValue("where_clause");
@@ -35,7 +35,8 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
     boolean isColumn(Node expression, String columnName) {
         List<String> names = expression.getTexts("column_names");
         return !table.hasValue("column_name_alias")
-                && (names.equals(List.of(columnName)) || names.equals(List.of(table.getText("alias"), columnName)));
+                && ((names.equals(List.of(columnName)) && !mergedColumns.canChangeType(columnName))
+                        || names.equals(List.of(table.getText("alias"), columnName)));
     }
 
     /** Returns the matching nodes of the select list. */

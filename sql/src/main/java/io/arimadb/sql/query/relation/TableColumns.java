@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.relation;
 
+import com.google.common.collect.ImmutableSet;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.Column;
@@ -8,8 +9,12 @@ import java.util.List;
 
 /** The columns of a table as queries see them. */
 public final class TableColumns {
-    /** The time column of a table that has no natural one, such as a MADlib model. It is the last column, and hidden. */
+    /** The time column of a MADlib model or summary, which has no natural one. It is the last column, and hidden. */
     public static final String HIDDEN_KEY = "_row_id";
+
+    /** The possible first columns of MADlib's output tables. In any other table the name is an ordinary one. */
+    private static final ImmutableSet<String> MADLIB_FIRST_COLUMNS =
+            ImmutableSet.of("ar_params", "ma_params", "mean", "input_table");
 
     private TableColumns() {}
 
@@ -17,6 +22,7 @@ public final class TableColumns {
         List<Column> columns = schema.columns();
         int keyIndex = schema.timeColumnIndex();
         boolean isHidden = keyIndex > 0
+                && MADLIB_FIRST_COLUMNS.contains(columns.getFirst().name())
                 && keyIndex == columns.size() - 1
                 && schema.getTimeColumn().name().equals(HIDDEN_KEY);
         return isHidden ? columns.subList(0, keyIndex) : columns;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts SQL text to a syntax tree with DuckDB's parser. */
 public final class SqlParser {
+    /** A field of each query of a statement that has WITH RECURSIVE, of which DuckDB's tree keeps no trace. */
+    public static final String MAY_BE_RECURSIVE = "may_be_recursive";
+
     private final Database database;
 
     public SqlParser(Database database) {
@@ -23,7 +26,8 @@ public final class SqlParser {
 
     /** Parses one query in PostgreSQL's syntax. */
     public Node parseQuery(String sql) {
-        Node result = readTree(serializeStatement(TokenRewriter.rewriteStatement(sql)));
+        String rewritten = TokenRewriter.rewriteStatement(sql);
+        Node result = readTree(serializeStatement(rewritten));
         if (result.getText("error_message").startsWith("Max expression depth")) {
             throw createDepthError(null);
         }
@@ -41,6 +45,9 @@ public final class SqlParser {
         List<Node> statements = result.getNodes("statements");
         if (statements.size() != 1) {
             throw new ArimadbException(ErrorCode.SYNTAX_ERROR, "expected one query, got " + statements.size());
+        }
+        if (rewritten.contains("with recursive ")) {
+            result.findAll(Node::isQuery).forEach(query -> query.setField(MAY_BE_RECURSIVE, true));
         }
         return statements.getFirst().getNode("node");
     }

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
@@ -28,6 +29,9 @@ final class CallTranslator {
             ImmutableList.of("years", "months", "weeks", "days", "hours", "mins", "secs");
     private static final ImmutableSet<String> ORDERED_SET_AGGREGATES =
             ImmutableSet.of("quantile_cont", "quantile_disc", "mode");
+
+    /** DuckDB compares the bytes of these operators' elements, which differ between equal intervals. */
+    private static final ImmutableSet<String> ARRAY_SET_OPERATORS = ImmutableSet.of("@>", "<@", "&&");
 
     /** A catalog macro repeats its arguments, so its expansion is exponential in the nesting depth. */
     private static final int MAX_NESTED_MACRO_COUNT = 8;
@@ -157,7 +161,7 @@ final class CallTranslator {
             case "||/2" -> translateConcatenation(arguments.getFirst(), arguments.getLast());
             case "&&/2" ->
                 arguments.getFirst().fields().isEmpty()
-                        ? Call.callFunction(name, arguments.getFirst(), arguments.getLast())
+                        ? translateOther(name, arguments)
                         : Comparisons.translateOverlaps(arguments.getFirst(), arguments.getLast());
 
             default -> translateOther(name, arguments);
@@ -171,6 +175,22 @@ final class CallTranslator {
         }
         if (name.equals("list_value")) {
             throw Errors.createUnsupportedError("a multidimensional array, or an array without the word ARRAY,");
+        }
+        if ((name.equals("greatest") || name.equals("least"))
+                && Coercions.findCommonType(arguments).equals(Optional.of(SqlType.of(PgType.INTERVAL)))) {
+            // DuckDB's functions of these names compare intervals field by field, unlike its operators.
+            return Expr.createTyped(
+                    "list_reduce([%s], lambda best, other: CASE WHEN best IS NULL OR other %s best THEN other ELSE best END)"
+                            .formatted(
+                                    Expr.joinSql(Coercions.unifyValues(arguments, name), ", "),
+                                    name.equals("least") ? "<" : ">"),
+                    SqlType.of(PgType.INTERVAL));
+        }
+        if (ARRAY_SET_OPERATORS.contains(name)
+                && arguments.stream()
+                        .anyMatch(argument -> argument.type().isArray()
+                                && argument.type().getElementType().pgType() == PgType.INTERVAL)) {
+            throw Errors.createUnsupportedError("the operator %s on arrays of intervals".formatted(name));
         }
         Optional<PgType> castType = PgType.findByName(name.equals(TokenRewriter.DATE_FUNCTION) ? "date" : name)
                 .filter(_ -> arguments.size() == 1);
@@ -238,6 +258,9 @@ final class CallTranslator {
             arguments.add(
                     ExpressionTranslator.translateExpression(sortKeys.getFirst().getNode("expression"), scope));
         }
+        if (call.hasClass("WINDOW")) {
+            arguments.replaceAll(argument -> argument.type().hasIntervals() ? markWithText(argument) : argument);
+        }
         Call resolved = Call.resolveCall(name, arguments);
         boolean isDistinct = call.isTrue("distinct");
         if (isDistinct && call.hasClass("WINDOW")) {
@@ -279,6 +302,13 @@ final class CallTranslator {
                         ? ""
                         : " ORDER BY " + String.join(", ", keys),
                 filter + (call.hasClass("WINDOW") ? WindowTranslator.translateWindow(call, scope) : "")));
+    }
+
+    /** DuckDB merges windows whose arguments are equal, as 1 month and 30 days are. It cannot fold this marker away. */
+    private static Expr markWithText(Expr argument) {
+        long marker = 2
+                + Hashing.murmur3_32_fixed().hashUnencodedChars(argument.sql()).padToLong();
+        return Expr.of("(CASE WHEN random() < %d THEN %s END)".formatted(marker, argument.sql()), argument.type());
     }
 
     private static List<Node> getSortKeys(Node call) {

@@ -71,6 +71,7 @@ final class FromTranslator {
         Set<String> usedNames = new HashSet<>();
         StringJoiner sqlNames = new StringJoiner(", ", "(", ")");
         List<Query.Column> columns = new ArrayList<>();
+        List<String> textColumns = new ArrayList<>();
         for (Query.Column column : renamed) {
             // DuckDB ignores case. The real name is kept where possible, since its errors quote it.
             String sqlName = column.name();
@@ -78,12 +79,21 @@ final class FromTranslator {
                 sqlName += "#" + columns.size();
             }
             sqlNames.add(SqlQuoting.quoteIdentifier(sqlName));
-            columns.add(new Query.Column(
-                    column.name(),
-                    Expr.of(alias + "." + SqlQuoting.quoteIdentifier(sqlName), types.get(columns.size()))));
+            Expr value = Expr.of(alias + "." + SqlQuoting.quoteIdentifier(sqlName), types.get(columns.size()));
+            Expr correlatedValue = value;
+            if (value.type().hasIntervals()) {
+                String textName = alias + "_text_" + columns.size();
+                Expr text = CastTranslator.formatValue(value);
+                textColumns.add(text.sql() + " AS " + textName);
+                correlatedValue = CastTranslator.castValue(Expr.of(alias + "." + textName, text.type()), value.type());
+            }
+            columns.add(new Query.Column(column.name(), value, correlatedValue));
         }
+        String item = sql + " AS " + alias + sqlNames;
         return new Item(
-                sql + " AS " + alias + sqlNames,
+                textColumns.isEmpty()
+                        ? item
+                        : "(SELECT *, %s FROM %s) AS %s".formatted(String.join(", ", textColumns), item, alias),
                 new Namespace(table.hasValue("alias") ? Map.of(table.getText("alias"), columns) : Map.of(), columns));
     }
 
@@ -142,7 +152,8 @@ final class FromTranslator {
         }
         boolean hasOrdinality = table.getText("with_ordinality").equals("WITH_ORDINALITY");
         List<Expr> values = new ArrayList<>();
-        List<Expr> arguments = CallTranslator.translateArguments(call, lateral);
+        Scope inner = lateral.createChild();
+        List<Expr> arguments = CallTranslator.translateArguments(call, inner);
         String source = "";
         String ordinality;
         if (BuiltInFunctions.hasFunction(name + "_rows")) {
@@ -172,7 +183,7 @@ final class FromTranslator {
         } else if (hasOrdinality) {
             throw Errors.createUnsupportedError("WITH ORDINALITY on " + name);
         } else {
-            values.add(CallTranslator.translateCall(call, lateral));
+            values.add(CallTranslator.translateCall(call, inner));
             ordinality = "";
         }
         String columnName = values.size() == 1 ? table.getText("alias") : name;

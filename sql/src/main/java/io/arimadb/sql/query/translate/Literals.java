@@ -86,6 +86,10 @@ public final class Literals {
     /** Values are bound as text, so the first cast spares DuckDB a second binding of the statement. */
     static Expr createParameter(String name, PgType type) {
         Expr text = Expr.of("$" + name + "::VARCHAR", SqlType.of(PgType.TEXT));
+        if (type.getElementType() == PgType.INTERVAL) {
+            return CastTranslator.castValue(
+                    Expr.createTyped(text.sql(), SqlType.of(PgType.TEXT_ARRAY)), SqlType.of(type));
+        }
         return type == PgType.INTERVAL
                 ? CastTranslator.castValue(text, SqlType.of(type))
                 : Expr.createTyped(text.sql(), SqlType.of(type));

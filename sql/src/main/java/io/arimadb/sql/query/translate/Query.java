@@ -4,11 +4,30 @@ import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A translated query: its DuckDB SQL, and the name and value of each result column. */
 record Query(String sql, List<Column> columns) {
-    /** A named value. Names need not be unique. */
-    record Column(String name, Expr value) {}
+    /**
+     * A named value. Names need not be unique.
+     *
+     * @param correlatedValue the value for a subquery or a lateral item, or null if it cannot be used there. DuckDB
+     *     evaluates those once for equal values, and 1 month equals 30 days, so an interval is passed as text.
+     */
+    record Column(String name, Expr value, @Nullable Expr correlatedValue) {
+        Column(String name, Expr value) {
+            this(name, value, value.type().hasIntervals() ? null : value);
+        }
+
+        Expr getCorrelatedValue() {
+            if (correlatedValue == null) {
+                throw Errors.createUnsupportedError(
+                        "a correlated reference to \"%s\", an interval that is a USING column or one of several grouping keys,"
+                                .formatted(name));
+            }
+            return correlatedValue;
+        }
+    }
 
     /** Returns the types that an enclosing query sees, in which an untyped value is text. */
     List<SqlType> getTypes() {

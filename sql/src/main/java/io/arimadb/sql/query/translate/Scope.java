@@ -6,6 +6,7 @@ import io.arimadb.sql.token.SqlQuoting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +50,16 @@ record Scope(
     Expr resolveColumn(List<String> path) {
         String name = path.getLast();
         if (path.size() > 1) {
-            List<Query.Column> columns = resolveRelation(String.join(".", path.subList(0, path.size() - 1)));
-            return Namespace.findColumn(columns, name)
+            String relationName = String.join(".", path.subList(0, path.size() - 1));
+            List<Query.Column> columns = resolveRelation(relationName);
+            return Namespace.findColumn(
+                            columns, name, getValueGetter(names.relations().containsKey(relationName)))
                     .orElseThrow(() -> createColumnError(String.join(".", path), name, columns));
         }
         return streamScopes()
-                .flatMap(scope -> Namespace.findColumn(scope.names.columns(), name).stream())
+                .flatMap(scope ->
+                        Namespace.findColumn(scope.names.columns(), name, getValueGetter(scope.depth == depth))
+                                .stream())
                 .findFirst()
                 .orElseThrow(() -> names.relations().containsKey(name)
                         ? Errors.createUnsupportedError("a whole row as a value")
@@ -67,6 +72,10 @@ record Scope(
                 .findFirst()
                 .orElseThrow(() -> new ArimadbException(
                         ErrorCode.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"".formatted(name)));
+    }
+
+    private static Function<Query.Column, Expr> getValueGetter(boolean isOwnColumn) {
+        return isOwnColumn ? Query.Column::value : Query.Column::getCorrelatedValue;
     }
 
     private Stream<Scope> streamScopes() {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.translate;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Ints;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** Translates the clauses of one SELECT. */
 final class SelectTranslator {
@@ -25,12 +27,13 @@ final class SelectTranslator {
         FromTranslator fromTranslator = new FromTranslator(outerScope);
         FromTranslator.Item from = table.hasType("EMPTY") ? null : fromTranslator.translateItem(table, Namespace.EMPTY);
         FrameBounds frameBounds = new FrameBounds(select, outerScope.depth());
-        Scope scope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
+        Scope rowScope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
         // A parameter takes its type from its first typed use, so the clauses are translated in PostgreSQL's order.
+        Scope scope = restrictToGroups(select, rowScope);
         List<Query.Column> columns = select.getNodes("select_list").stream()
                 .flatMap(item -> translateItem(item, scope).stream())
                 .toList();
-        String where = translateClause(select, "where_clause", "WHERE", scope);
+        String where = translateClause(select, "where_clause", "WHERE", rowScope);
         String having = translateClause(select, "having", "HAVING", scope);
         String distinct = findModifier(select, "DISTINCT_MODIFIER")
                 .map(modifier -> translateDistinct(select, modifier, columns, scope))
@@ -42,6 +45,27 @@ final class SelectTranslator {
                 (from == null ? "" : " FROM " + from.sql()) + where, fromTranslator.getRelationAliases());
         return new Query(
                 "SELECT " + distinct + QueryTranslator.formatSelectList(columns) + input + laterClauses, columns);
+    }
+
+    /** The text of an interval is not grouped with it. It is not needed for the only key, whose groups all differ. */
+    private static Scope restrictToGroups(Node select, Scope scope) {
+        List<Node> keys = select.getNodes("group_expressions");
+        List<Node> items = select.getNodes("select_list");
+        Set<String> keyNames = keys.stream()
+                .map(key -> key.findLiteral("INTEGER")
+                        .map(Ints::tryParse)
+                        .filter(position -> position >= 1 && position <= items.size())
+                        .map(position -> items.get(position - 1))
+                        .orElse(key))
+                .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
+                .collect(Collectors.toSet());
+        return keys.isEmpty()
+                ? scope
+                : scope.withNames(scope.names()
+                        .mapColumns(column -> column.value().type().hasIntervals() && keyNames.contains(column.name())
+                                ? new Query.Column(
+                                        column.name(), column.value(), keys.size() == 1 ? column.value() : null)
+                                : column));
     }
 
     /** Without {@code allowsExpressions}, each sort key must be one of {@code columns}. */
@@ -76,8 +100,11 @@ final class SelectTranslator {
 
     private static List<Query.Column> translateItem(Node item, Scope scope) {
         if (!item.hasClass("STAR")) {
-            return List.of(
-                    new Query.Column(item.getText("alias"), ExpressionTranslator.translateExpression(item, scope)));
+            return List.of(new Query.Column(
+                    item.getText("alias"),
+                    scope.depth() == 1
+                            ? ExpressionTranslator.translateForDisplay(item, scope)
+                            : ExpressionTranslator.translateExpression(item, scope)));
         }
         Errors.checkSyntax(item.getChildren().isEmpty() && !item.hasValue("exclude_list"), "* takes no modifiers");
         List<Query.Column> columns = item.hasValue("relation_name")

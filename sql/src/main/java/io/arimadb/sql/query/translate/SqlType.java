@@ -76,6 +76,10 @@ public record SqlType(PgType pgType, int scale) {
         return pgType.getElementType() != null;
     }
 
+    boolean hasIntervals() {
+        return pgType == PgType.INTERVAL || pgType.getElementType() == PgType.INTERVAL;
+    }
+
     SqlType getElementType() {
         return new SqlType(requireNonNull(pgType.getElementType()), scale);
     }

@@ -37,7 +37,7 @@ final class WindowTranslator {
         boolean isDateKey = !keys.isEmpty() && keys.getFirst().getPgType() == PgType.DATE;
         if (hasRangeOffset) {
             Errors.checkSyntax(keys.size() == 1, "RANGE with an offset requires exactly one ORDER BY column");
-            keys = List.of(widenRangeKey(keys.getFirst()));
+            keys = List.of(findExactKey(window, keys.getFirst(), scope).orElse(widenRangeKey(keys.getFirst())));
         }
         String ordering = (partitions.isEmpty() ? "" : "PARTITION BY " + Expr.joinSql(partitions, ", "))
                 + (keys.isEmpty()
@@ -96,6 +96,23 @@ final class WindowTranslator {
                 + (nullOrder.startsWith("NULLS") ? " " + nullOrder.replace('_', ' ') : "");
     }
 
+    /** Returns a numeric key in a decimal type that holds the frame's offsets too, if the key and those are exact. */
+    private static Optional<Expr> findExactKey(Node window, Expr key, Scope scope) {
+        if (!key.type().isDecimal()) {
+            return Optional.empty();
+        }
+        List<Expr> values = Stream.concat(
+                        Stream.of(key),
+                        Stream.of("start_expr", "end_expr")
+                                .flatMap(field -> window.findNode(field).stream())
+                                .map(offset -> CastTranslator.castToNumeric(
+                                        ExpressionTranslator.translateExpression(offset, scope))))
+                .toList();
+        return Coercions.findCommonType(values)
+                .filter(SqlType::isDecimal)
+                .map(type -> CastTranslator.castValue(key, type));
+    }
+
     /** Returns the key in a type that can also hold the key plus or minus an offset. */
     private static Expr widenRangeKey(Expr key) {
         return CastTranslator.castValue(
@@ -127,6 +144,9 @@ final class WindowTranslator {
 
     private static String translateRangeOffset(
             Expr key, Expr offset, boolean isSubtracted, UnaryOperator<String> makeMonotonic) {
+        if (key.type().isDecimal()) {
+            return CastTranslator.castValue(offset, key.type()).sql();
+        }
         Expr converted =
                 Coercions.coerceValue(offset, key.type().isNumber() ? key.getPgType() : PgType.INTERVAL, "RANGE");
         if (key.type().isNumber() || key.getPgType() == PgType.INTERVAL) {
