@@ -43,7 +43,7 @@ public record FittedModel(
 
     /**
      * Returns this model for the {@code readingCount} rows that are not drawn. A drawn row has a residual of the same variance,
-     * but carries no information.
+     * but carries no information, and its noise adds to the variance of the coefficients.
      */
     public FittedModel discountDrawnRows(long readingCount) {
         int conditioningCount = order.getConditioningRowCount();
@@ -52,7 +52,7 @@ public record FittedModel(
                 order,
                 coefficients,
                 Arrays.stream(standardErrors)
-                        .map(error -> error / Math.sqrt(share))
+                        .map(error -> error * Math.sqrt(1 / share + 1 - share))
                         .toArray(),
                 readingCount,
                 sumOfSquares * share,

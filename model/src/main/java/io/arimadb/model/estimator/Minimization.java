@@ -22,7 +22,10 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
     enum Outcome {
         /** The Newton step is negligible, and the added coefficients lower SSE measurably. */
         MINIMUM,
-        /** SSE equals that of a nested order's minimum, so the rows may not determine the added coefficients. */
+        /**
+         * SSE equals that of a nested order's minimum, so the rows may not determine the added coefficients; or a pure AR order has
+         * stalled on the bound.
+         */
         RIDGE,
         /** No run gave an estimate. The end is that with the lowest SSE. */
         FAILED
@@ -41,6 +44,9 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
                     nested == null || start.isMinimum() || nested.isMeasurablyAbove(sumOfSquares, iteration.rowCount());
             if (isBelowNested && end.converged()) {
                 return new Minimization(Outcome.MINIMUM, start, end, passCount);
+            }
+            if (end.isStalled()) {
+                return new Minimization(Outcome.RIDGE, start, end, passCount);
             }
             if (!isBelowNested && start.equals(nested)) {
                 // If Newton's method does not converge on the ridge, the nested minimum is its simplest point.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import io.arimadb.model.generator.RandomSequence;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -31,6 +32,11 @@ public final class GapSampler {
 
     /** Where many values are drawn, the error of a short autoregression outweighs the time of a longer one. */
     private static final int DENSE_SHORT_LAG_COUNT = 32;
+
+    /** A run of drawn values has the autocovariance of its model, which must then reach as far back as a slow MA root. */
+    private static final int[] RUN_LAGS = IntStream.rangeClosed(0, 64).toArray();
+
+    private static final int MIN_RUN_LENGTH = 16;
 
     private static final double MIN_DENSE_SHARE = 0.03;
     private static final int LAGS_PER_SEASON = 5;
@@ -259,7 +265,8 @@ public final class GapSampler {
         GappedRows rows = lines.slice(layout.getRow(first), layout.getRow(last) + 1);
         boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (rows.rowCount() - 1);
         int marginRowCount = firstRow - layout.getRow(first);
-        double[] drawn = draw.drawValues(rows, marginRowCount, isDense ? denseLags : lags);
+        boolean hasRuns = isDense && fill.getPeriod() == 1 && Ints.max(rows.listGapLengths()) >= MIN_RUN_LENGTH;
+        double[] drawn = draw.drawValues(rows, marginRowCount, hasRuns ? RUN_LAGS : isDense ? denseLags : lags);
         int firstIndex = rows.countMissingBefore(marginRowCount);
         return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
     }

@@ -1,6 +1,7 @@
 package io.arimadb.model.start;
 
 import io.arimadb.model.start.Descent.End;
+import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,6 +34,30 @@ final class Candidates {
 
     void add(Run run) {
         runs.add(run);
+    }
+
+    /** Returns the run from the first start. */
+    Run getFirst() {
+        return runs.getFirst();
+    }
+
+    /**
+     * Continues {@code run} on longer summaries while it stops for want of lags, although each step still gains more than an unfinished
+     * run must. Its way to a lower minimum can pass a root next to the unit circle.
+     */
+    void continueRun(Run run) {
+        Run latest = run;
+        for (int lagCount : SeriesSummary.LEVELS) {
+            End end = latest.end();
+            if (lagCount > latest.lagCount()
+                    && !end.isMinimum()
+                    && end.accuracy() == Accuracy.MARGINAL
+                    && levels.getSummary().getRowCount() * end.lastDecrease()
+                            > 2 * UNFINISHED_PENALTY * end.sumOfSquares()) {
+                explore(end.point(), lagCount);
+                latest = runs.getLast();
+            }
+        }
     }
 
     /** A tie goes to the earlier run. */

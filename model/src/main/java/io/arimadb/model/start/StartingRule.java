@@ -40,8 +40,11 @@ public final class StartingRule {
     private static final int EXPLORER_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
     private static final int EXPLORER_IDLE_MILLIS = 20;
 
+    /** @param first the run from zero, if the order has fixed starts */
+    private record Exploration(Run best, Run first) {}
+
     private final FitOptions options;
-    private final Map<Order, Memo<Run>> runs = new ConcurrentHashMap<>();
+    private final Map<Order, Memo<Exploration>> runs = new ConcurrentHashMap<>();
     private final Map<Order, Memo<End>> approximateMinima = new ConcurrentHashMap<>();
 
     /** Platform threads, since an exploration computes for milliseconds. They end when they are idle. */
@@ -130,11 +133,16 @@ public final class StartingRule {
         return new Starts(List.copyOf(starts), lowestNested);
     }
 
-    /** Also explores from the nested minima that differ from their orders' best runs. */
+    /** Also continues the run from zero, and explores from the nested minima that differ from their orders' best runs. */
     private Start refineBestRun(
             ChunkedSeries series, Order order, SummaryLevels levels, Map<Order, Start> nestedMinima) {
         Candidates candidates = new Candidates(levels);
-        candidates.add(findBestRun(series, order));
+        Exploration exploration = findExploration(series, order);
+        candidates.add(exploration.best());
+        if (levels.hasShortLags()
+                && !exploration.first().end().isNear(exploration.best().end().point())) {
+            candidates.continueRun(exploration.first());
+        }
         nestedMinima.forEach((nested, minimum) -> {
             if (!findBestRun(series, nested).end().isNear(minimum.point())) {
                 candidates.explore(NestedOrders.embedPoint(minimum.point(), nested, order), minimum.lagCount());
@@ -203,8 +211,12 @@ public final class StartingRule {
         });
     }
 
-    /** Compares runs on the first level of the summary, from the nested orders' best runs and from fixed points. */
     private Run findBestRun(ChunkedSeries series, Order order) {
+        return findExploration(series, order).best();
+    }
+
+    /** Compares runs on the first level of the summary, from the nested orders' best runs and from fixed points. */
+    private Exploration findExploration(ChunkedSeries series, Order order) {
         return runs.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
             SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
             Candidates candidates = new Candidates(levels);
@@ -219,7 +231,7 @@ public final class StartingRule {
                                 findBestRun(series, nested).end().point(), nested, order),
                         0);
             }
-            return candidates.getBest();
+            return new Exploration(candidates.getBest(), candidates.getFirst());
         });
     }
 }

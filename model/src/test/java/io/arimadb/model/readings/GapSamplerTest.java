@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapSamplerTest {
     private static final int ROW_COUNT = 10_000;
@@ -158,6 +160,32 @@ class GapSamplerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"25", "900"})
+    void runsDoNotBiasASlowMaRoot(int runLength) {
+        int rowCount = 1_000_000;
+        assertUnbiased(
+                Order.of(0, 1, 1),
+                false,
+                2,
+                1.2,
+                seed -> TestSeries.integrateValues(TestSeries.simulateArma(rowCount, seed, List.of(), List.of(-0.95))),
+                seed -> createRunMask(rowCount, runLength, seed));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
+    void longRunsThatHideJumpsBetweenFeedersStayWithinThreeStandardErrors() {
+        double[] values = generateFeeders(2_000_000, 1);
+        FittedModel complete = fitOrder(Order.of(3, 1, 0), false, values, _ -> false, 0);
+        for (int seed = 1; seed <= 3; seed++) {
+            FittedModel model = fitOrder(Order.of(3, 1, 0), false, values, createRunMask(values.length, 900, seed), 0);
+
+            assertThat(model.coefficients()[0])
+                    .isCloseTo(complete.coefficients()[0], within(3 * model.standardErrors()[0]));
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 0", "48, 0", "48, 30", "48, 48"})
     void aGapKeepsALevelShiftInOneStep(int gapLength, int shiftOffset) {
         double[] values = Process.NEGATIVE_AR.generateValues(4096, 1);
@@ -228,7 +256,8 @@ class GapSamplerTest {
 
         double ar = model.coefficients()[0];
         assertThat(model.rowCount()).isEqualTo(8000);
-        assertThat(model.standardErrors()[0]).isCloseTo(Math.sqrt((1 - ar * ar) / 8000), within(1e-5));
+        assertThat(model.standardErrors()[0])
+                .isCloseTo(Math.sqrt((1 - ar * ar) * (1.0 / 8000 + 2000 / 1e8)), within(1e-5));
         assertThat(model.getLogLikelihood() / 8000).isCloseTo(-0.5 * (1 + Math.log(2 * Math.PI)), within(0.02));
     }
 
@@ -306,6 +335,13 @@ class GapSamplerTest {
                         new int[] {series.values().length},
                         order,
                         FitOptions.DEFAULT.withIncludeMean(includeMean)));
+    }
+
+    /** A tenth of the runs is missing. */
+    private static IntPredicate createRunMask(int rowCount, int runLength, int seed) {
+        double[] uniform =
+                new SplittableRandom(-seed).doubles(rowCount / runLength + 1).toArray();
+        return row -> uniform[row / runLength] < 0.1;
     }
 
     private static double[] generateFeeders(int rowCount, int seed) {

@@ -9,6 +9,7 @@ import static io.arimadb.model.TestSeries.readDemand;
 import static io.arimadb.model.TestSeries.simulateAr1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -17,12 +18,21 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.iteration.Evaluation;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StartingRuleTest {
     /** Each order has several minima on its series, and a start that depends on the chunks can reach another. */
@@ -55,6 +65,42 @@ class StartingRuleTest {
 
         assertRelativelyClose(
                 order, chunked.coefficients(), fitSequential(values, order).coefficients(), TOLERANCE);
+    }
+
+    /** The way from zero passes an MA root next to -1, beyond the first level's lags and for seed 2 beyond the second's. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void fitIsNoWorseThanThatFromZero(int seed) {
+        double[] values = new double[300_000];
+        new SeriesGenerator(new SeriesSpec(
+                        values.length, List.of(), 0, List.of(), 0, 1, seed, false, SeriesSpec.Shape.FEEDERS))
+                .generateValues(values, values.length);
+
+        assertThat(fitChunked(values, "(4,0,4)", FitOptions.DEFAULT, 1).getLogLikelihood())
+                .isGreaterThan(fitChunked(values, "(4,0,4)", UNSEEDED, 1).getLogLikelihood() - 1);
+    }
+
+    @Test
+    void seasonalOrderWithASlowMaRootHasTheStandardErrorsOfTheRows() {
+        double[] values = new double[1_200_000];
+        new SeriesGenerator(new SeriesSpec(
+                        values.length, List.of(0.5), 1, List.of(-0.9999), 0, 1, 1, false, SeriesSpec.Shape.ARIMA))
+                .generateValues(values, values.length);
+        Order order = Order.parse("(1,1,3)(1,0,0)[48]");
+        MemorySegment rows = MemorySegment.ofArray(values);
+        LocalSeries chunks = LocalSeries.ofChunks(
+                rows, ChunkBoundaries.countConsecutiveRows(values.length, ChunkBoundaries.DEFAULT_CHUNK_ROWS));
+
+        FittedModel model = Estimator.fit(chunks, order, FitOptions.DEFAULT, FitListener.NONE);
+
+        Evaluation exact = new SequentialObjective(rows, order)
+                .evaluate(
+                        DoubleDoubles.fromDoubles(model.coefficients()),
+                        DerivativeOrder.HESSIAN,
+                        Precision.COMPENSATED);
+        double[] expected = StandardErrors.compute(
+                new Quadratic(exact.preciseSse(), exact.preciseGradient(), exact.preciseHessian()), values.length - 1);
+        assertRelativelyClose("standard errors", model.standardErrors(), expected, 1e-4);
     }
 
     @Test

@@ -1,0 +1,52 @@
+package io.arimadb.model;
+
+import static io.arimadb.model.FitAssertions.TOLERANCE;
+import static io.arimadb.model.FitAssertions.assertRelativelyClose;
+import static io.arimadb.model.FitAssertions.fitChunked;
+import static io.arimadb.model.FitAssertions.fitSequential;
+import static io.arimadb.model.TestSeries.integrateValues;
+import static io.arimadb.model.TestSeries.simulateArma;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.FitOptions.InitialValues;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Orders whose minimum has several roots on the unit circle. */
+class PeriodicSeriesTest {
+    @ParameterizedTest
+    @EnumSource
+    void pureArOrdersCompleteOnAFixedCycle(InitialValues initialValues) {
+        FitOptions options = FitOptions.DEFAULT.withInitialValues(initialValues);
+        for (int seed = 1; seed <= 12; seed++) {
+            double[] cycle = new Random(-seed).doubles(12, -2000, 2000).toArray();
+            double[] values = simulateArma(500, seed, List.of(), List.of());
+            Arrays.setAll(values, row -> values[row] + cycle[row % cycle.length]);
+
+            FittedModel model = fitChunked(values, "(13,0,0)", options, 7);
+
+            // The seasonal difference is within that order, and has twice the variance of the noise.
+            assertThat(model.getResidualVariance())
+                    .isLessThan(1.01 * fitSequential(values, "(0,1,0)[12]").getResidualVariance());
+            assertRelativelyClose(
+                    "seed " + seed,
+                    model.coefficients(),
+                    fitSequential(values, "(13,0,0)", options).coefficients(),
+                    TOLERANCE);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-periodic-ar-fits.md", withExceptions = AssertionError.class)
+    void twoMissingDifferencesTakeFewPasses() {
+        double[] values = integrateValues(integrateValues(simulateArma(30_000, 1, List.of(), List.of())));
+
+        assertThat(fitChunked(values, "(5,0,5)", FitOptions.DEFAULT, 1).passCount())
+                .isLessThanOrEqualTo(100);
+    }
+}
