@@ -178,7 +178,7 @@ public final class Estimator {
         Map<Order, Integer> passCounts = new HashMap<>(plan.passCounts());
         passCounts.put(order, minimization.passCount());
         return new NestedResult(
-                minimization.outcome() == Outcome.FAILED ? plan.starts().nestedMinimum() : minimization.toStart(true),
+                minimization.outcome() == Outcome.FAILED ? plan.starts().nestedMinimum() : minimization.toMinimum(),
                 passCounts);
     }
 

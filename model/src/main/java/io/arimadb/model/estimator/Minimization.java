@@ -67,7 +67,7 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
             case MINIMUM -> {
                 // Only a minimum of the summary is independent of the rounding errors on the rows.
                 boolean isSummaryMinimum = start.isMinimum() && end.stepCount() == 0;
-                Start next = isSummaryMinimum ? start : toStart(false);
+                Start next = isSummaryMinimum ? start : toRowStart();
                 Result nextEnd = iterateFrom(next, iteration, levels, RowIteration.MAX_STEP_COUNT);
                 yield new Minimization(
                         nextEnd.converged() ? Outcome.MINIMUM : Outcome.FAILED,
@@ -75,13 +75,18 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
                         nextEnd.addSteps(end.stepCount()),
                         nextEnd.passCount() + (isSummaryMinimum ? 0 : passCount));
             }
-            case RIDGE -> evaluateRidge(toStart(false), iteration, levels, passCount);
+            case RIDGE -> evaluateRidge(toRowStart(), iteration, levels, passCount);
             case FAILED -> this;
         };
     }
 
-    Start toStart(boolean isMinimum) {
-        return new Start(end.point(), end.sumOfSquares().value(), start.lagCount(), isMinimum);
+    Start toMinimum() {
+        return new Start(end.point(), end.sumOfSquares().value(), start.lagCount(), true);
+    }
+
+    /** A summary that did not give this point gives no Hessian there either. */
+    private Start toRowStart() {
+        return new Start(end.point(), end.sumOfSquares().value(), 0, false);
     }
 
     private static Minimization evaluateRidge(

@@ -5,7 +5,7 @@ package io.arimadb.model.start;
  *
  * @param point in the coordinates of {@link SummaryLevels#getTransform}
  * @param sumOfSquares not finite if it is unknown
- * @param lagCount the level of the summary on which it was found, or 0 for the zero start
+ * @param lagCount the level of the summary on which it was found, or 0 if only the rows give its Hessian, as for the zero start
  * @param isMinimum whether it is known to be a minimum of its order on the rows, with that {@code sumOfSquares}
  */
 public record Start(double[] point, double sumOfSquares, int lagCount, boolean isMinimum) {

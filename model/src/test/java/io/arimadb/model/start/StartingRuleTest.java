@@ -103,6 +103,21 @@ class StartingRuleTest {
         assertRelativelyClose("standard errors", model.standardErrors(), expected, 1e-4);
     }
 
+    /** The summary's Hessian is inaccurate at this minimum, which the path reaches on the rows. */
+    @Test
+    void chunksContinueAPathWithTheHessianOfTheRows() {
+        double[] values = new double[1592];
+        new SeriesGenerator(new SeriesSpec(
+                        values.length, List.of(), 2, List.of(), 0, 1, 195, false, SeriesSpec.Shape.ARIMA))
+                .generateValues(values, values.length);
+
+        assertRelativelyClose(
+                "standard errors",
+                fitChunked(values, "(0,0,5)", FitOptions.DEFAULT, 6).standardErrors(),
+                fitChunked(values, "(0,0,5)", FitOptions.DEFAULT, 1).standardErrors(),
+                1e-3);
+    }
+
     @Test
     void fitIsIndependentOfTheOtherOrders() {
         double[] values = simulateAr1(1_200_000, 1);
