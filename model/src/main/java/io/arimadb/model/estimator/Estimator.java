@@ -204,7 +204,8 @@ public final class Estimator {
                         new double[0],
                         end.stepCount(),
                         end.passCount(),
-                        end.converged()),
+                        end.converged(),
+                        end.isStalled()),
                 minimization.passCount());
     }
 
