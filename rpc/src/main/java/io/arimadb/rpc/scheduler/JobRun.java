@@ -36,6 +36,13 @@ import org.slf4j.LoggerFactory;
 final class JobRun implements JobState {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobRun.class);
 
+    /**
+     * Lets a test count a search's work exactly on a loaded machine. It is 0 by default, since every stopped or slow
+     * worker would otherwise delay each job this long (journal/exact-work-counts.md).
+     */
+    private static final long MIN_HEDGE_DELAY_NANOS =
+            Duration.ofSeconds(Long.getLong("arimadb.minHedgeDelaySeconds", 0)).toNanos();
+
     /** A check visits every running attempt, so the attempts that end within this time share one. */
     private static final long MIN_CHECK_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -316,7 +323,7 @@ final class JobRun implements JobState {
 
         long getNanosUntilHedge() {
             long elapsedNanos = getElapsedNanos();
-            return attempt.getHedgeDelayNanos(elapsedNanos) - elapsedNanos;
+            return Math.max(attempt.getHedgeDelayNanos(elapsedNanos), MIN_HEDGE_DELAY_NANOS) - elapsedNanos;
         }
 
         void startProbe() {
