@@ -69,7 +69,10 @@ public final class QueryProcessPool implements AutoCloseable {
         final List<Lease> leases = new ArrayList<>();
         final long startNanos = System.nanoTime();
         boolean isReady;
-        /** Its socket has been deleted. It serves its open statements, and does not count toward the pool's size. */
+        /**
+         * Its socket has been deleted, or a statement has ignored its cancellation. It serves its open statements, and does not
+         * count toward the pool's size.
+         */
         boolean isDraining;
 
         Member(QueryProcess process) {
@@ -144,6 +147,13 @@ public final class QueryProcessPool implements AutoCloseable {
             isCanceled = true;
         }
 
+        /** Kills the process, or drains it first if it has other users' statements. */
+        void endIgnoredCancellation() {
+            if (!tryDrainSharedProcess(this)) {
+                member.process.killAfterCancellation();
+            }
+        }
+
         void releaseProcess() {
             removeLease(this);
         }
@@ -151,10 +161,17 @@ public final class QueryProcessPool implements AutoCloseable {
 
     /** Starts processes of {@code mainClass}, which calls {@link QueryServer#serveStatements}, in the background. */
     public QueryProcessPool(Class<?> mainClass, Path temporaryDirectory, Path dataDirectory) {
-        launcher = new QueryProcessLauncher(mainClass, temporaryDirectory, dataDirectory);
         // The heap is 30% of memory by default, so processes at their limit take another 45%.
-        maxProcessCount =
-                Math.clamp(Math.round(Runtime.getRuntime().maxMemory() / 0x1p30), MIN_PROCESS_COUNT, MAX_PROCESS_COUNT);
+        this(
+                mainClass,
+                temporaryDirectory,
+                dataDirectory,
+                Math.round(Runtime.getRuntime().maxMemory() / 0x1p30));
+    }
+
+    QueryProcessPool(Class<?> mainClass, Path temporaryDirectory, Path dataDirectory, long maxCount) {
+        launcher = new QueryProcessLauncher(mainClass, temporaryDirectory, dataDirectory);
+        maxProcessCount = Math.clamp(maxCount, MIN_PROCESS_COUNT, MAX_PROCESS_COUNT);
         monitor = BackgroundLoop.start("query-process-monitor", MONITOR_INTERVAL, this::monitorProcesses);
     }
 
@@ -264,6 +281,15 @@ public final class QueryProcessPool implements AutoCloseable {
 
     private long getPoolSize() {
         return members.stream().filter(member -> !member.isDraining).count();
+    }
+
+    /** At most as many processes drain as the pool may have, which bounds their memory and their runaway statements. */
+    private synchronized boolean tryDrainSharedProcess(Lease canceled) {
+        Member member = canceled.member;
+        boolean isShared =
+                member.leases.stream().anyMatch(lease -> !lease.isCanceled && !lease.user.equals(canceled.user));
+        member.isDraining |= isShared && members.size() - getPoolSize() < maxProcessCount;
+        return isShared && member.isDraining;
     }
 
     private synchronized void removeLease(Lease lease) {

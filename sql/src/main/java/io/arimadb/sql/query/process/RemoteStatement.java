@@ -122,7 +122,7 @@ final class RemoteStatement implements RowCursor {
 
     private void stopStatement() {
         if (!connection.closeConnection(STOP_TIMEOUT, () -> lease.getProcess().sendCancellation(id))) {
-            lease.getProcess().killAfterCancellation();
+            lease.endIgnoredCancellation();
         }
         lease.releaseProcess();
     }

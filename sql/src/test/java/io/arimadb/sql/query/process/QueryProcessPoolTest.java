@@ -8,8 +8,11 @@ import io.arimadb.sql.engine.QueryProcessMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryProcessPoolTest {
     /** Fails as DuckDB's driver does on a file system that is mounted noexec, which a test cannot mount. */
@@ -21,6 +24,39 @@ class QueryProcessPoolTest {
                 throw new UnsatisfiedLinkError("failed to map segment from shared object");
             }
             QueryProcessMain.main(arguments);
+        }
+    }
+
+    @Test
+    void ignoredCancellationEndsASharedProcessOnlyAfterTheOtherUsersStatements(@TempDir Path directory) {
+        try (var pool = new QueryProcessPool(QueryProcessMain.class, directory, directory, 3)) {
+            List<QueryProcessPool.Lease> cursors = IntStream.range(0, 3)
+                    .mapToObj(index -> pool.acquireProcess(new UserIdentity("reader" + index, index), true))
+                    .toList();
+            QueryProcessPool.Lease canceled = pool.acquireProcess(new UserIdentity("other", 3), false);
+            QueryProcess shared = canceled.getProcess();
+            assertThat(cursors).anyMatch(cursor -> cursor.getProcess().equals(shared));
+
+            canceled.markCanceled();
+            canceled.endIgnoredCancellation();
+            canceled.releaseProcess();
+
+            assertThat(pool.acquireProcess(new UserIdentity("other", 3), false).getProcess())
+                    .isNotSameAs(shared);
+            assertThat(shared.isAlive()).isTrue();
+            cursors.forEach(QueryProcessPool.Lease::releaseProcess);
+            await().atMost(Duration.ofMinutes(2)).until(() -> !shared.isAlive());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-shared-query-process-memory.md", withExceptions = AssertionError.class)
+    void usersNeverShareAProcess(@TempDir Path directory) {
+        try (var pool = new QueryProcessPool(QueryProcessMain.class, directory, directory, 3)) {
+            assertThat(IntStream.range(0, 4)
+                            .mapToObj(index -> pool.acquireProcess(new UserIdentity("reader" + index, index), true)
+                                    .getProcess()))
+                    .doesNotHaveDuplicates();
         }
     }
 
