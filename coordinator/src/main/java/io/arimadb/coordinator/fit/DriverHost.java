@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.Comparators;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.KeyedSemaphore;
@@ -72,8 +73,10 @@ final class DriverHost extends DriverServiceGrpc.DriverServiceImplBase implement
                         Thread.ofPlatform().daemon().name("analysis").factory()));
         leadership = started;
         SeriesPreloader preloader = new SeriesPreloader(catalog, seriesSource, waitTimeout);
+        BackgroundLoop sampler = crashHistory.startSampling();
         return () -> {
             leadership = null;
+            sampler.stop();
             preloader.close();
             started.driver().close();
             started.analysisThreads().shutdownNow();

@@ -5,14 +5,13 @@ import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.ResidentSize;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +27,6 @@ final class QueryProcess {
     private static final int MAX_HEAP_MIB = 384;
     private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
-    private static final Pattern RESIDENT_KIB = Pattern.compile("VmRSS:\\s*(\\d+)");
 
     private final Path socketDirectory;
     private final Path libraryDirectory;
@@ -97,12 +95,7 @@ final class QueryProcess {
 
     /** Kills the process if it is over {@link #MAX_RESIDENT_MIB}. Only Linux has the file that gives its size. */
     void enforceMemoryLimit() {
-        try {
-            Matcher matcher = RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")));
-            residentMib = matcher.find() ? Long.parseLong(matcher.group(1)) >> 10 : 0;
-        } catch (IOException _) {
-            return;
-        }
+        residentMib = ResidentSize.readMib(process.pid()).orElse(residentMib);
         if (residentMib > MAX_RESIDENT_MIB) {
             killProcess("memory", createMemoryError("memory limit of " + MAX_RESIDENT_MIB));
         }

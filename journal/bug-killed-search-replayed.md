@@ -1,0 +1,19 @@
+# A search that got its coordinator killed was replayed without limit
+
+Case: `stress_killed_search_replayed`. Found by a model testing the system under load.
+
+**How it showed.** In a container with less memory than the heap may take, a search of high orders got the coordinator killed, and did so again
+after each restart.
+
+**Cause.** Only an exit with the JVM's crash report counted against a search.
+
+**Fix.** Counting every kill would fail innocent searches in ordinary faults, and the kernel's counters miss killers in user space. So
+`MemoryKills` samples the resident size. A kill counts if the size had risen by 128 MiB since the search started, had reached a new peak in the last
+5 s, and is within 15% of that at the previous such kill. The search fails after four, unless one of its fits finished in between.
+
+**Test.** `MemoryKillsTest`. `CrashLoopTest` still shows that plain kills do not count.
+
+**Cost.** A leader reads its size ten times a second while searches run. Four ordinary kills of one coordinator with that exact pattern would fail
+a search, which can be submitted again.
+
+A worker that a search keeps ending is not recognized: the search fails at `--fit-wait-timeout`, and the worker restarts until then.
