@@ -35,6 +35,7 @@ public abstract class AbstractCatalog implements Catalog {
     private final ConcurrentSkipListSet<Long> pendingSequences = new ConcurrentSkipListSet<>();
     private final List<Consumer<CatalogState>> listeners = new CopyOnWriteArrayList<>();
     private final Map<CompletableFuture<CatalogState>, Predicate<CatalogState>> watches = new ConcurrentHashMap<>();
+    private final CatalogSize size = new CatalogSize(Runtime.getRuntime().maxMemory() / 3);
     private final Object publicationLock = new Object();
     private final WitnessReports witnessReports = new WitnessReports(this::getLocalState);
     private long lastSequence;
@@ -78,12 +79,14 @@ public abstract class AbstractCatalog implements Catalog {
     @Override
     public final long executeOrResolve(CatalogCommand command, LongConsumer lateResultHandler) {
         waitUntilJoined();
+        size.checkCommand(state, command);
         return executeRecord(createRecord(0, command), lateResultHandler);
     }
 
     @Override
     public long executeAsLeader(long epoch, CatalogCommand command) {
         waitUntilJoined();
+        size.checkCommand(state, command);
         return executeInSession(epoch, command);
     }
 

@@ -1,0 +1,102 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.Tombstones;
+
+/**
+ * Refuses new tables and searches once the catalog would take too much of the heap. The check precedes the log, so every log
+ * replays as it did, and a catalog beyond the limit still starts and accepts all other commands. Thread-safe.
+ */
+final class CatalogSize {
+    private static final long MIB = 1 << 20;
+    private static final long BYTES_PER_TABLE = 1024;
+    private static final long BYTES_PER_COLUMN = 96;
+    private static final long BYTES_PER_BLOCK = 300;
+    private static final long BYTES_PER_CHANGE = 100;
+    private static final long BYTES_PER_SEARCH = 1024;
+    /** The order, and the objects of the outcome. */
+    private static final long BYTES_PER_FIT = 300;
+
+    private static final long BYTES_PER_FUTURE_OUTCOME = 4096;
+
+    /** An estimate is kept for one record for each this many of its elements, which bounds its cost for each record. */
+    private static final long ELEMENTS_PER_RECORD = 2000;
+
+    private final long maxBytes;
+    private long estimatedBytes;
+    private long estimatedIndex = -1;
+    private long elementCount;
+
+    CatalogSize(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Throws {@code LIMIT_EXCEEDED} if {@code command} adds tables or a search for which {@code state} has no room. */
+    void checkCommand(CatalogState state, CatalogCommand command) {
+        long addedBytes = command.getCommitTransaction().getStatementsList().stream()
+                .filter(TableStatement::hasCreate)
+                .mapToLong(statement -> estimateSchemaBytes(CatalogMessages.toSchema(statement.getCreate())))
+                .sum();
+        SearchDefinition search = command.getSubmitSearch();
+        if (command.hasSubmitSearch()
+                && state.findSearchOfRequest(UserIdentity.ofOwner(search), search.getRequestId())
+                        .isEmpty()) {
+            addedBytes += BYTES_PER_SEARCH + search.getOrdersCount() * (BYTES_PER_FIT + BYTES_PER_FUTURE_OUTCOME);
+        }
+        if (addedBytes > 0) {
+            checkAddition(state, addedBytes);
+        }
+    }
+
+    private synchronized void checkAddition(CatalogState state, long addedBytes) {
+        // An earlier command may have failed or freed memory, so a refusal always rests on a new estimate.
+        if (estimatedBytes + addedBytes > maxBytes
+                || state.getLogIndex() - estimatedIndex > elementCount / ELEMENTS_PER_RECORD) {
+            updateEstimate(state);
+        }
+        if (estimatedBytes + addedBytes > maxBytes) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    ("the catalog would take %d MiB, and its limit is %d MiB, a third of the coordinator's heap; drop tables, delete"
+                                    + " searches with arima_delete, or give all coordinators a larger heap")
+                            .formatted(Math.ceilDiv(estimatedBytes + addedBytes, MIB), maxBytes / MIB));
+        }
+        estimatedBytes += addedBytes;
+    }
+
+    private void updateEstimate(CatalogState state) {
+        estimatedIndex = state.getLogIndex();
+        estimatedBytes = 0;
+        elementCount = 0;
+        for (TableSnapshot table : state.getTables()) {
+            estimatedBytes += estimateSchemaBytes(table.schema())
+                    + BYTES_PER_BLOCK * table.getBlocks().size()
+                    + BYTES_PER_CHANGE * table.changeLog().entries().size()
+                    + Tombstones.BYTES_PER_TOMBSTONE * table.tombstones().size();
+            elementCount += table.schema().columns().size();
+        }
+        for (Search search : state.getSearches()) {
+            estimatedBytes += BYTES_PER_SEARCH
+                    + BYTES_PER_FIT * search.getFitCount()
+                    + BYTES_PER_FUTURE_OUTCOME
+                            * (search.getFitCount() - search.outcomesByFitId().size())
+                    + search.outcomesByFitId().values().stream()
+                            .mapToLong(FitOutcome::getSerializedSize)
+                            .sum();
+            elementCount += search.getFitCount();
+        }
+    }
+
+    private static long estimateSchemaBytes(TableSchema schema) {
+        return BYTES_PER_TABLE
+                + schema.columns().stream()
+                        .mapToLong(column -> BYTES_PER_COLUMN + column.name().length())
+                        .sum();
+    }
+}
