@@ -13,6 +13,9 @@ import java.util.function.Predicate;
  * answers within the timeout, and {@code QUERY_CANCELED} when the calling thread is interrupted.
  */
 public interface Catalog {
+    /** The limit of one serialized log record. */
+    int MAX_RECORD_BYTES = 4_000_000;
+
     /** Returns a state that includes every command acknowledged, on any coordinator, before this call. */
     CatalogState read();
 

@@ -82,6 +82,7 @@ final class BlockTransaction implements Transaction {
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final IdleMemoryReclaimer.Timer idleTimer;
     private final Removals removals;
+    private final TransactionMemory memory;
 
     private @Nullable HeldSnapshot snapshot;
     private @Nullable Long transactionId;
@@ -100,6 +101,7 @@ final class BlockTransaction implements Transaction {
         this.tables = tables;
         this.user = user;
         idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
+        memory = new TransactionMemory(tables.getBudget(), user);
         removals = new Removals(tables.getPins(), this::hasSameRows);
     }
 
@@ -246,7 +248,8 @@ final class BlockTransaction implements Transaction {
         List<BufferCopy> buffers = new ArrayList<>();
         for (PendingRows pending : pendingByTable.values()) {
             if (pending.buffer.getByteSize() > MAX_COPIED_BUFFER_BYTES
-                    || savepoints.size() >= MAX_COPYING_SAVEPOINT_COUNT) {
+                    || savepoints.size() >= MAX_COPYING_SAVEPOINT_COUNT
+                    || !memory.tryReserveCopy(pending.buffer.getByteSize())) {
                 pending.cutBlock();
             }
             pending.awaitWrites();
@@ -263,11 +266,11 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void rollBackToSavepoint(int index) {
         Savepoint savepoint = savepoints.get(index);
-        releaseSavepoint(index + 1);
         pendingByTable.values().forEach(PendingRows::discard);
         pendingByTable.clear();
         statements.subList(savepoint.statementCount(), statements.size()).clear();
         removals.truncateRemovals(savepoint.statementCount());
+        releaseSavepoint(index + 1);
         writeFailure = savepoint.failure();
         savepoint.buffers().forEach(copy -> openPendingRows(copy.table()).append(copy.rows()));
         idleTimer.start();
@@ -276,6 +279,13 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void releaseSavepoint(int index) {
         savepoints.subList(index, savepoints.size()).clear();
+        memory.shrinkTo(
+                statements,
+                savepoints.stream()
+                        .limit(MAX_COPYING_SAVEPOINT_COUNT)
+                        .flatMap(savepoint -> savepoint.buffers().stream())
+                        .mapToLong(copy -> copy.rows().getByteSize())
+                        .sum());
     }
 
     @Override
@@ -364,6 +374,7 @@ final class BlockTransaction implements Transaction {
         isClosed = true;
         idleTimer.stop();
         removals.close();
+        memory.close();
         if (snapshot != null) {
             snapshot.pins().close();
         }
@@ -391,6 +402,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, List<TableStatement> added) {
+        memory.reserveStatements(statements, added);
         removals.addRemoval(state, table, keys, statements.size(), statements.size() + added.size());
         statements.addAll(added);
     }
@@ -452,6 +464,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private void addCheckedStatement(TableStatement statement) {
+        memory.reserveStatements(statements, List.of(statement));
         statements.add(statement);
         try {
             previewStatements();

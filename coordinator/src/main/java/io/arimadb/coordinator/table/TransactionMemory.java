@@ -1,0 +1,80 @@
+package io.arimadb.coordinator.table;
+
+import com.google.common.collect.Iterables;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.proto.TableStatement;
+import java.time.Duration;
+import java.util.List;
+
+/** Bounds and reserves what a transaction keeps besides its write buffers. Not thread-safe. */
+final class TransactionMemory implements AutoCloseable {
+    /** A deleted key takes 17 bytes in a record, and about 140 as objects. */
+    private static final long HEAP_BYTES_PER_RECORD_BYTE = 10;
+
+    /** Small transactions never queue. */
+    private static final long MAX_UNRESERVED_BYTES = 4 << 10;
+
+    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+
+    private final MemoryBudget.Reservation statementBytes;
+    private final MemoryBudget.Reservation copyBytes;
+    private long copiedBytes;
+
+    TransactionMemory(MemoryBudget budget, UserIdentity user) {
+        statementBytes = budget.openReservation(user, "the statements of a transaction");
+        copyBytes = budget.openReservation(user, "the rows of savepoints");
+    }
+
+    /** Reserves for {@code statements} with {@code added}, or throws if no commit could hold them. */
+    void reserveStatements(List<TableStatement> statements, List<TableStatement> added) {
+        long recordBytes = sumRecordBytes(Iterables.concat(statements, added));
+        if (recordBytes > Catalog.MAX_RECORD_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the catalog record of this transaction would have %d bytes and the limit is %d; use smaller transactions"
+                            .formatted(recordBytes, Catalog.MAX_RECORD_BYTES));
+        }
+        if (recordBytes > MAX_UNRESERVED_BYTES) {
+            statementBytes.resize(HEAP_BYTES_PER_RECORD_BYTE * recordBytes, MEMORY_TIMEOUT);
+        }
+    }
+
+    /** Returns whether a savepoint may copy a buffer of {@code bufferBytes}. */
+    boolean tryReserveCopy(long bufferBytes) {
+        boolean isReserved = copyBytes.tryResizeOptional(estimateCopyBytes(copiedBytes + bufferBytes));
+        copiedBytes += isReserved ? bufferBytes : 0;
+        return isReserved;
+    }
+
+    /** Releases what exceeds the remaining {@code statements} and copies of {@code bufferBytes} in all. */
+    void shrinkTo(List<TableStatement> statements, long bufferBytes) {
+        if (statementBytes.getByteCount() > 0) {
+            statementBytes.shrinkTo(HEAP_BYTES_PER_RECORD_BYTE * sumRecordBytes(statements));
+        }
+        copiedBytes = bufferBytes;
+        copyBytes.shrinkTo(estimateCopyBytes(bufferBytes));
+    }
+
+    @Override
+    public void close() {
+        statementBytes.close();
+        copyBytes.close();
+    }
+
+    /** A copy's arrays can be twice as large as its rows. */
+    private static long estimateCopyBytes(long bufferBytes) {
+        return bufferBytes > MAX_UNRESERVED_BYTES ? 2 * bufferBytes : 0;
+    }
+
+    private static long sumRecordBytes(Iterable<TableStatement> statements) {
+        long byteCount = 0;
+        for (TableStatement statement : statements) {
+            byteCount += statement.getSerializedSize();
+        }
+        return byteCount;
+    }
+}
