@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.WitnessQuorum;
+import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -12,7 +14,11 @@ import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -20,17 +26,22 @@ import java.util.Optional;
  */
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 2, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 3, StoredDiskHistory.parser());
 
     private final Path file;
     private final int coordinatorId;
     private final DiskHistory.Builder history = DiskHistory.newBuilder();
     private final Object fileLock = new Object();
     private final boolean expectsSyncedIndex;
+    /** By cluster id, what peers have reported while this disk belonged to no cluster. */
+    private final Map<String, DiskHistory> pendingHistories = new HashMap<>();
+
+    private List<String> witnessDiskIds;
+    private int requiredWitnessCount;
     private long ownBootCount;
     private CatalogPosition position;
     private boolean hasLostEntries;
-    private StoredDiskHistory saved;
+    private volatile StoredDiskHistory saved;
 
     DiskHistoryStore(Path file, int coordinatorId, int coordinatorCount) throws IOException {
         this.file = file;
@@ -42,6 +53,8 @@ final class DiskHistoryStore {
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
+        witnessDiskIds = saved.getWitnessDiskIdsList();
+        requiredWitnessCount = saved.getRequiredWitnessCount();
         if (saved.hasHistory()) {
             history.setClusterId(saved.getHistory().getClusterId());
             mergeHistory(saved.getHistory());
@@ -53,6 +66,24 @@ final class DiskHistoryStore {
         return FORMAT.findMessage(file)
                 .map(StoredDiskHistory::getPosition)
                 .filter(position -> position.getIncarnation() != 0);
+    }
+
+    boolean wasSaved() {
+        return saved.hasHistory();
+    }
+
+    /** Returns whether the workers with {@code diskIds} include a witness of every commit that only some coordinators had. */
+    synchronized boolean includesWitnesses(Set<String> diskIds) {
+        return witnessDiskIds.stream().filter(diskIds::contains).count() >= requiredWitnessCount;
+    }
+
+    /** Remembers the workers for the next boot, unless {@code state} is an earlier one that is being replayed. */
+    synchronized void recordWitnesses(CatalogState state) {
+        if (state.getLineage().accountsFor(position) && !state.getClusterId().isEmpty()) {
+            WitnessQuorum quorum = WitnessQuorum.of(state);
+            witnessDiskIds = quorum.workers().stream().map(WorkerEntry::diskId).toList();
+            requiredWitnessCount = quorum.getReadCount();
+        }
     }
 
     synchronized DiskHistory getHistory() {
@@ -69,13 +100,19 @@ final class DiskHistoryStore {
                             .formatted(other.getBootCountsCount(), coordinatorId, history.getBootCountsCount()));
         }
         checkClusterId(other.getClusterId());
-        boolean hasNewBoot = false;
-        for (int id = 0; id < history.getBootCountsCount(); id++) {
-            hasNewBoot |= other.getBootCounts(id) > history.getBootCounts(id);
-            history.setBootCounts(id, Math.max(history.getBootCounts(id), other.getBootCounts(id)));
-            history.setCommitIndexes(id, Math.max(history.getCommitIndexes(id), other.getCommitIndexes(id)));
+        if (!other.getClusterId().equals(history.getClusterId())) {
+            // One of the two has no cluster, so their counts may be those of different clusters.
+            if (history.getClusterId().isEmpty()) {
+                pendingHistories.merge(
+                        other.getClusterId(),
+                        other,
+                        (first, second) ->
+                                mergeCounts(first.toBuilder(), second).build());
+            }
+            return false;
         }
-        return hasNewBoot;
+        List<Long> earlierBootCounts = List.copyOf(history.getBootCountsList());
+        return !mergeCounts(history, other).getBootCountsList().equals(earlierBootCounts);
     }
 
     synchronized void checkClusterId(String clusterId) {
@@ -110,14 +147,14 @@ final class DiskHistoryStore {
     /** {@code commitIndex} must be durable in the local log. */
     synchronized void recordProgress(String clusterId, long commitIndex) {
         if (!clusterId.isEmpty()) {
-            history.setClusterId(clusterId);
+            setClusterId(clusterId);
         }
         history.setCommitIndexes(coordinatorId, Math.max(getOwnCommitIndex(), commitIndex));
     }
 
     /** Makes this coordinator a witness of {@code recovery}, so that it elects no log from before it. */
     synchronized void recordRecovery(CatalogPosition recovery) {
-        history.setClusterId(recovery.getClusterId());
+        setClusterId(recovery.getClusterId());
         if (CatalogPositions.isAfter(recovery, position)) {
             position = recovery;
         }
@@ -145,6 +182,9 @@ final class DiskHistoryStore {
     /** Peers learn of the new boot only once it is saved, so that a crash here cannot make an intact disk outdated. */
     void recordAdmission() throws IOException {
         synchronized (this) {
+            pendingHistories
+                    .values()
+                    .forEach(pending -> ownBootCount = Math.max(ownBootCount, pending.getBootCounts(coordinatorId)));
             ownBootCount = Math.max(ownBootCount, history.getBootCounts(coordinatorId)) + 1;
             hasLostEntries = false;
         }
@@ -177,6 +217,20 @@ final class DiskHistoryStore {
         }
     }
 
+    private void setClusterId(String clusterId) {
+        history.setClusterId(clusterId);
+        Optional.ofNullable(pendingHistories.get(clusterId)).ifPresent(this::mergeHistory);
+        pendingHistories.clear();
+    }
+
+    private static DiskHistory.Builder mergeCounts(DiskHistory.Builder target, DiskHistory other) {
+        for (int id = 0; id < target.getBootCountsCount(); id++) {
+            target.setBootCounts(id, Math.max(target.getBootCounts(id), other.getBootCounts(id)));
+            target.setCommitIndexes(id, Math.max(target.getCommitIndexes(id), other.getCommitIndexes(id)));
+        }
+        return target;
+    }
+
     private synchronized StoredDiskHistory createMessage() {
         return StoredDiskHistory.newBuilder()
                 .setHistory(history)
@@ -184,6 +238,8 @@ final class DiskHistoryStore {
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)
                 .setHasSyncedIndex(true)
+                .addAllWitnessDiskIds(witnessDiskIds)
+                .setRequiredWitnessCount(requiredWitnessCount)
                 .build();
     }
 }

@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
@@ -39,9 +40,14 @@ final class LogRecovery {
     /**
      * Repairs the files, and records any loss of acknowledged entries in the history first. A single coordinator cannot
      * get them back, so it fails and changes nothing.
+     *
+     * @param minTerm the stored term is raised to this one
      */
-    LogSyncer prepareLog() throws IOException {
+    LogSyncer prepareLog(long minTerm) throws IOException {
         StoredLog log = new StoredLog(files);
+        if (!history.wasSaved()) {
+            history.recordProgress(log.replayEntries(Long.MAX_VALUE).getLast().getClusterId(), -1);
+        }
         long lastIndex = log.getLastEntry().getIndex();
         Optional<Long> syncedIndex = LogSyncer.readSyncedIndex(files);
         long requiredIndex = Math.max(syncedIndex.orElse(-1L), history.getOwnCommitIndex());
@@ -52,9 +58,12 @@ final class LogRecovery {
         } else if (syncedIndex.isEmpty()) {
             history.recordMissingSyncedIndex();
         }
-        log.deleteUnusableFiles();
+        log.repairFiles(syncedIndex.orElse(-1L));
+        files.deleteReceivedSnapshots();
+        // Ratis would prefer this list of members, which has no checksum, to the configured one.
+        Files.deleteIfExists(files.getSegmentDirectory().resolve("raft-meta.conf"));
         LogSyncer syncer = new LogSyncer(files, lastIndex);
-        repairTermFile(log.getLastEntry());
+        repairTermFile(log.getLastEntry(), minTerm);
         return syncer;
     }
 
@@ -91,24 +100,29 @@ final class LogRecovery {
      * The file of Ratis's term and vote has no checksum, and on a full disk Ratis replaces it with a truncated one. Any
      * higher term is a safe substitute, and terms grow more slowly than the clock's milliseconds. It costs one election.
      */
-    private void repairTermFile(TermIndex lastEntry) throws IOException {
+    private void repairTermFile(TermIndex lastEntry, long minTerm) throws IOException {
         Path file = files.getSegmentDirectory().resolve("raft-meta");
         Properties metadata = new Properties();
-        if (Files.exists(file)) {
+        try {
             metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
-        } else if (lastEntry.getIndex() < 0) {
-            return;
+        } catch (NoSuchFileException _) {
+            if (lastEntry.getIndex() < 0) {
+                return;
+            }
         }
         Long term = Longs.tryParse(metadata.getProperty("term", ""));
         if (term == null || term < lastEntry.getTerm() || !metadata.containsKey("votedFor")) {
-            Path temporaryFile = Files.writeString(
-                    file.resolveSibling("raft-meta.tmp"),
-                    "term=%s%nvotedFor=%s%n"
-                            .formatted(
-                                    Math.max(System.currentTimeMillis(), lastEntry.getTerm()), config.coordinatorId()));
-            MessageFile.syncPath(temporaryFile);
-            MessageFile.publishFile(temporaryFile, file);
+            writeTermFile(file, Longs.max(System.currentTimeMillis(), lastEntry.getTerm(), minTerm));
             LOGGER.warn("Replaced the term file {}, which was damaged or older than the log", file);
+        } else if (term < minTerm) {
+            writeTermFile(file, minTerm);
         }
+    }
+
+    private void writeTermFile(Path file, long term) throws IOException {
+        Path temporaryFile = Files.writeString(
+                file.resolveSibling("raft-meta.tmp"), "term=%s%nvotedFor=%s%n".formatted(term, config.coordinatorId()));
+        MessageFile.syncPath(temporaryFile);
+        MessageFile.publishFile(temporaryFile, file);
     }
 }
