@@ -4,10 +4,12 @@ import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.OfflineRecovery;
 import io.arimadb.coordinator.recovery.LossReport;
+import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,17 +46,23 @@ public final class RecoverCommand implements Callable<Integer> {
             tlsDirectory = LocalCluster.findTlsDirectory(dataDirectory).orElse(null);
         }
         try (OfflineRecovery recovery = OfflineRecovery.open(dataDirectory)) {
-            CatalogState survivor = recovery.getSurvivingState();
-            WorkerSurvey survey =
-                    WorkerSurvey.surveyWorkers(survivor, tlsDirectory == null ? null : new TlsFiles(tlsDirectory));
-            CatalogState recovered = recovery.createRecoveredState(survey.latestPosition());
+            TlsFiles tls = tlsDirectory == null ? null : new TlsFiles(tlsDirectory);
+            List<CatalogState> states = recovery.getSurvivingStates();
+            WorkerSurvey survey = WorkerSurvey.surveyWorkers(states.getLast(), tls);
+            CatalogState survivor = UncommittedTail.chooseState(states, survey);
+            CatalogState recovered = recovery.createRecoveredState(survivor, survey.latestPosition());
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
-            System.out.println(
-                    acceptsLoss
-                            ? "Recovered. Start all coordinators as usual. The original files are in %s."
-                                    .formatted(recovery.installState(recovered))
-                            : "Nothing was changed. To continue from this catalog, repeat the command with --accept-loss.");
+            if (acceptsLoss) {
+                Path backup = recovery.installState(recovered);
+                String instruction = survey.saveRecovery(recovered, tls)
+                        ? "Start all coordinators as usual"
+                        : "No worker has saved the recovery, so start this coordinator before the others";
+                System.out.printf("Recovered. %s. The original files are in %s.%n", instruction, backup);
+            } else {
+                System.out.println(
+                        "Nothing was changed. To continue from this catalog, repeat the command with --accept-loss.");
+            }
         }
         return 0;
     }

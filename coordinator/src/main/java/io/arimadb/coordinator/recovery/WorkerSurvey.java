@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import io.arimadb.storage.BlockId;
 import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -26,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * What the workers of a surviving catalog hold and have seen.
  *
  * @param latestPosition the default instance if no worker has seen any
+ * @param workerIds those that answered
  * @param failures one message for each worker that gave no answer
  */
-public record WorkerSurvey(CatalogPosition latestPosition, Set<BlockId> storedBlockIds, List<String> failures) {
+public record WorkerSurvey(
+        CatalogPosition latestPosition, Set<Integer> workerIds, Set<BlockId> storedBlockIds, List<String> failures) {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     /** Asks every worker that is not decommissioned, at its address in {@code state}. It changes nothing. */
@@ -46,9 +49,39 @@ public record WorkerSurvey(CatalogPosition latestPosition, Set<BlockId> storedBl
                             .max(CatalogPositions.ORDER)
                             .orElse(CatalogPosition.getDefaultInstance()),
                     surveys.stream()
+                            .flatMap(survey -> survey.workerIds.stream())
+                            .collect(Collectors.toSet()),
+                    surveys.stream()
                             .flatMap(survey -> survey.storedBlockIds.stream())
                             .collect(Collectors.toSet()),
                     surveys.stream().flatMap(survey -> survey.failures.stream()).toList());
+        }
+    }
+
+    /**
+     * Makes the workers that answered witnesses of {@code recovered}, so that the other coordinators elect no earlier log if they
+     * start first. Returns whether at least one has saved its position.
+     */
+    public boolean saveRecovery(CatalogState recovered, @Nullable TlsFiles tls) {
+        List<WorkerEntry> workers = recovered.getWorkers().stream()
+                .filter(worker -> workerIds.contains(worker.id()))
+                .toList();
+        CatalogPosition position = recovered.getLineage().position();
+        try (RpcChannels channels = new RpcChannels(tls)) {
+            return TaskGroup.mapConcurrently(
+                            workers, worker -> savePosition(channels.getChannel(worker.address()), position))
+                    .contains(true);
+        }
+    }
+
+    private static boolean savePosition(Channel channel, CatalogPosition position) {
+        try {
+            return WitnessServiceGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(TIMEOUT)
+                    .savePosition(position)
+                    .equals(position);
+        } catch (StatusRuntimeException _) {
+            return false;
         }
     }
 
@@ -67,7 +100,7 @@ public record WorkerSurvey(CatalogPosition latestPosition, Set<BlockId> storedBl
                     .stream()
                     .map(BlockMessages::fromMessage)
                     .collect(Collectors.toSet());
-            return new WorkerSurvey(position, blockIds, List.of());
+            return new WorkerSurvey(position, Set.of(worker.id()), blockIds, List.of());
         } catch (RuntimeException e) {
             return createFailure(worker, RpcCalls.toException(e).getMessage());
         }
@@ -76,6 +109,7 @@ public record WorkerSurvey(CatalogPosition latestPosition, Set<BlockId> storedBl
     private static WorkerSurvey createFailure(WorkerEntry worker, @Nullable String reason) {
         return new WorkerSurvey(
                 CatalogPosition.getDefaultInstance(),
+                Set.of(),
                 Set.of(),
                 List.of("worker %d at %s: %s".formatted(worker.id(), worker.address(), reason)));
     }

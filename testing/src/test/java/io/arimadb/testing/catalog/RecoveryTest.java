@@ -90,7 +90,10 @@ class RecoveryTest {
                 .count();
         assertThat(lostBlockCount).isBetween(minLostCount, maxLostCount);
 
+        Instant recoveryTime = Instant.now();
         String report = runRecover(survivor, "--accept-loss").checkSuccess();
+        // It keeps the other coordinators from continuing their history if they start first.
+        assertThat(readWitnessedTime(cluster.getWorkers().getFirst())).isAfter(recoveryTime);
         cluster.startStoppedNodes();
 
         assertThat(report)

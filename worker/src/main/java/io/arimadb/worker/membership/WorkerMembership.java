@@ -24,6 +24,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -55,7 +57,10 @@ public final class WorkerMembership implements AutoCloseable {
     private final Supplier<List<SegmentUsage>> segmentUsage;
     private final LongSupplier lostBlockCount;
     private volatile long directoryVersion;
-    private volatile boolean decommissioned;
+    private volatile boolean isAccepted;
+
+    /** The retry loops whose latest attempt was refused as decommissioned. A recovery of the catalog can undo the removal. */
+    private final Set<String> refusedLoopNames = ConcurrentHashMap.newKeySet();
 
     /** Loads or creates the identity file in {@code dataDirectory}. Nothing is sent before {@link #joinCluster}. */
     public WorkerMembership(
@@ -83,19 +88,20 @@ public final class WorkerMembership implements AutoCloseable {
             register(candidates);
             LOGGER.info("Registered as worker {} at {}", getWorkerId(), address);
             for (NodeAddress coordinator : coordinators) {
-                startRetryLoop("heartbeats to " + coordinator, () -> sendHeartbeats(coordinator));
+                String loopName = "heartbeats to " + coordinator;
+                startRetryLoop(loopName, () -> sendHeartbeats(coordinator, loopName));
             }
         });
     }
 
-    /** Returns whether a coordinator has accepted a heartbeat of this process. */
+    /** Returns whether a coordinator has accepted a heartbeat of this process, and none has refused it as decommissioned since. */
     public boolean isJoined() {
-        return directoryVersion > 0;
+        return directoryVersion > 0 && isAccepted;
     }
 
-    /** Returns whether a coordinator has refused this data directory because its worker was removed. */
+    /** Returns whether a coordinator currently refuses this data directory because its worker was removed. */
     public boolean isDecommissioned() {
-        return decommissioned;
+        return !refusedLoopNames.isEmpty();
     }
 
     /** Returns this worker's id, or 0 before the first registration of its data directory. */
@@ -131,11 +137,15 @@ public final class WorkerMembership implements AutoCloseable {
         while (!context.isCancelled()) {
             try {
                 action.run();
+                refusedLoopNames.remove(name);
                 return;
             } catch (RuntimeException | Error e) {
                 ArimadbException failure = RpcCalls.toException(e);
                 if (failure.getCode() == ErrorCode.WORKER_DECOMMISSIONED) {
-                    decommissioned = true;
+                    refusedLoopNames.add(name);
+                    isAccepted = false;
+                } else {
+                    refusedLoopNames.remove(name);
                 }
                 if (failure.getCode() != loggedCode && !context.isCancelled()) {
                     LOGGER.warn("Retrying {}: {}", name, failure.getMessage());
@@ -168,8 +178,8 @@ public final class WorkerMembership implements AutoCloseable {
     }
 
     /** Sends heartbeats on one stream until it fails, and throws that failure. */
-    private void sendHeartbeats(NodeAddress coordinator) {
-        DirectoryObserver observer = new DirectoryObserver();
+    private void sendHeartbeats(NodeAddress coordinator, String loopName) {
+        DirectoryObserver observer = new DirectoryObserver(loopName);
         StreamObserver<Heartbeat> heartbeats =
                 MembershipServiceGrpc.newStub(channels.getChannel(coordinator)).sendHeartbeats(observer);
         try {
@@ -213,11 +223,18 @@ public final class WorkerMembership implements AutoCloseable {
     private final class DirectoryObserver implements StreamObserver<DirectoryUpdate> {
         final CountDownLatch ended = new CountDownLatch(1);
         ArimadbException failure = new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator ended the stream");
+        private final String loopName;
+
+        DirectoryObserver(String loopName) {
+            this.loopName = loopName;
+        }
 
         @Override
         public void onNext(DirectoryUpdate update) {
             applyUpdate(update);
             witness.recordPosition(update.getCatalogPosition());
+            isAccepted = true;
+            refusedLoopNames.remove(loopName);
         }
 
         @Override

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 
 /**
  * Continues the cluster from the catalog of one stopped coordinator. It appends a snapshot whose term and index exceed
@@ -23,14 +24,16 @@ public final class OfflineRecovery implements AutoCloseable {
     private final CatalogFiles files;
     private final Closeable lock;
     private final StoredLog log;
-    private final CatalogState survivingState;
+    private final List<CatalogState> survivingStates;
 
     private OfflineRecovery(CatalogFiles files, Closeable lock) throws IOException {
         this.files = files;
         this.lock = lock;
         log = new StoredLog(files);
-        survivingState = log.replayEntries(Long.MAX_VALUE).getLast();
-        if (survivingState.getClusterId().isEmpty()) {
+        survivingStates = log.replayEntries(DiskHistoryStore.readPosition(files.getHistoryFile())
+                .map(CatalogPosition::getLogIndex)
+                .orElse(Long.MAX_VALUE));
+        if (survivingStates.getLast().getClusterId().isEmpty()) {
             throw createRefusal("%s holds no readable catalog; use another coordinator's directory", files);
         }
     }
@@ -50,8 +53,9 @@ public final class OfflineRecovery implements AutoCloseable {
         }
     }
 
-    public CatalogState getSurvivingState() {
-        return survivingState;
+    /** Returns the last state that this disk knows to be committed, and then the state after each later entry. */
+    public List<CatalogState> getSurvivingStates() {
+        return survivingStates;
     }
 
     /** Returns the number of entries that this disk once held durably and that cannot be read. */
@@ -63,10 +67,11 @@ public final class OfflineRecovery implements AutoCloseable {
     }
 
     /**
-     * Returns the state that {@link #installState} would continue from. Terms grow more slowly than the clock's
+     * Returns the state that {@link #installState} would continue from, for one of {@link #getSurvivingStates}.
+     * Terms grow more slowly than the clock's
      * milliseconds and log indexes than its microseconds, so the clock exceeds those that no witness has reported.
      */
-    public CatalogState createRecoveredState(CatalogPosition latestWitnessed) {
+    public CatalogState createRecoveredState(CatalogState survivingState, CatalogPosition latestWitnessed) {
         Instant now = Instant.now();
         long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
         return CatalogRecovery.createRecoveredState(

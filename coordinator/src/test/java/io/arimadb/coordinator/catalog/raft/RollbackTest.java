@@ -114,7 +114,8 @@ class RollbackTest extends RaftCatalogTestBase {
 
     private void recoverCatalog(int id) throws IOException {
         try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(id))) {
-            assertThat(recovery.installState(recovery.createRecoveredState(CatalogPosition.getDefaultInstance())))
+            assertThat(recovery.installState(recovery.createRecoveredState(
+                            recovery.getSurvivingStates().getLast(), CatalogPosition.getDefaultInstance())))
                     .isNotEmptyDirectory();
         }
     }

@@ -1,0 +1,102 @@
+package io.arimadb.coordinator.catalog;
+
+import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.recovery.UncommittedTail;
+import io.arimadb.coordinator.recovery.WorkerSurvey;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class UncommittedTailTest {
+    private static final String TABLE = "load";
+    private static final long SAME_TERM = 0;
+    private static final long LATER_TERM = 2;
+
+    private final InMemoryCatalog catalog = new InMemoryCatalog(1);
+    private final CatalogFixture fixture = new CatalogFixture(catalog);
+    private final List<CatalogState> states = new ArrayList<>();
+    private BlockId committedId;
+
+    @BeforeEach
+    void commitBlock() {
+        fixture.createTable(ADMINISTRATOR, TABLE);
+        committedId = recordState(() -> fixture.appendRows(TABLE, 0, 99));
+    }
+
+    @AfterEach
+    void closeCatalog() {
+        catalog.close();
+    }
+
+    @Test
+    void endsBeforeAReplacementWhoseBlockWasDeleted() {
+        BlockId insertedId = recordState(() -> fixture.appendRows(TABLE, 100, 199));
+        BlockId replacementId = recordState(() -> fixture.commitStatements(
+                ADMINISTRATOR,
+                TableStatements.deleteRange(getTable(), new KeyRange(0, 99)),
+                TableStatements.appendBlocks(getTable(), List.of(fixture.createBlock(0, 99)))));
+
+        assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId)).isEqualTo(1);
+        assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId, replacementId))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void keepsAnInsertionUnlessAReplicaAnswersAndALaterTermExists() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 100, 199));
+
+        assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
+        assertThat(chooseIndex(LATER_TERM, 3)).isEqualTo(1);
+        assertThat(chooseIndex(SAME_TERM, 1, committedId)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsADropOnlyIfNoLaterLeaderCanHaveDiscardedIt() {
+        fixture.dropTable(TABLE);
+        states.add(catalog.read());
+
+        assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
+        assertThat(chooseIndex(LATER_TERM, 1)).as("its block was released").isEqualTo(1);
+        assertThat(chooseIndex(SAME_TERM, 1, committedId)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsADeletionThatAStoredBlockFollows() {
+        var _ = recordState(() ->
+                fixture.commitStatements(ADMINISTRATOR, TableStatements.deleteRange(getTable(), new KeyRange(0, 9))));
+        BlockId insertedId = recordState(() -> fixture.appendRows(TABLE, 100, 199));
+
+        assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId)).isEqualTo(2);
+        assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
+    }
+
+    /** Returns the table's newest block after {@code commit}. */
+    private BlockId recordState(Runnable commit) {
+        commit.run();
+        states.add(catalog.read());
+        return getTable().blocksById().lastKey();
+    }
+
+    private TableSnapshot getTable() {
+        return catalog.read().getTable(TABLE);
+    }
+
+    /** All blocks have replicas on workers 1 and 2. */
+    private int chooseIndex(long witnessedTerm, int answeringWorkerId, BlockId... storedIds) {
+        return states.indexOf(UncommittedTail.chooseState(
+                states,
+                new WorkerSurvey(
+                        CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
+                        Set.of(answeringWorkerId),
+                        Set.of(storedIds),
+                        List.of())));
+    }
+}

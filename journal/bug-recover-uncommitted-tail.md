@@ -1,0 +1,21 @@
+# `recover` applied entries that the cluster had discarded
+
+Case `operator_recover_uncommitted_compaction.py`, found by a model that tested the operator's tools.
+
+**Symptom.** Only a stopped leader's log had a compaction's commit record. The others aborted that compaction and deleted its output.
+A later `recover` from the old leader lost all 400,000 rows, and garbage collection then deleted their retained source blocks.
+An aborted DELETE and INSERT in the same position lost 500 rows.
+
+**Cause.** `recover` replayed the whole log, committed or not.
+
+**Fix.** `UncommittedTail` examines the entries after the last commit that `disk-history` has saved. If no worker has seen a later term,
+no leader can have discarded them, and all are kept. Otherwise the recovery takes the latest of their states with the fewest missing
+blocks. It also ends before a deletion that nothing proves: one whose blocks still exist, and that no stored block follows.
+
+Two other designs were rejected without being built. Stopping at the saved commit would lose a follower's last second of acknowledged
+loads. Retaining aborted blocks would keep the tables readable, but would apply a DROP that never happened, and then delete its blocks.
+
+**Test.** `UncommittedTailTest`.
+
+**Cost.** If the cluster went on without the survivor, a deletion of the survivor's last second may have to be repeated. It is after the
+time on the report's `Kept` line. With an unreadable `disk-history`, all entries are applied, as before.
