@@ -5,3 +5,5 @@
 | Boundary fits of series with huge spikes were 3e-6 to 3e-4 off | Not reproduced: 288 fits of `(0..2,1..2,1..3)`, with spikes of 1e4 to 1e10, were within 1e-6 of a double-double reference |
 | The stored coefficients of a thrice-integrated series give another log-likelihood | Confirmed with `d = 0` and 500,000 rows, by up to 6e-4; at 30,000 rows, 6e-9. The values are about 1e14 residuals, so the last bit of a coefficient shows. The reported value is that of the minimum. Only coefficients longer than doubles would remove it |
 | With breaks, `rank` compares differently shifted values | Confirmed. A jump of 4 standard deviations is above 10 of one phase, so only seasonal orders shift it. It raised the variance of (2,0,0) by 13%, and changed no rank between a seasonal and a plain order. One rule for both would make the seasonal order carry a jump far above its residuals, so it is unchanged |
+| 96 seasonal orders with periods near 4,090 did not finish in 8 minutes | Not reproduced: they took 9 s on 40,000 rows and 22 s on 1.2 million. A short search of the same user took up to 8.5 s meanwhile, instead of 0.3 |
+| A seasonal fit with gaps may hold up other searches | Not reproduced: beside a weekly model of a million rows with 5% missing, a short search took at most 0.5 s |
