@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster. The defaults are libpq's environment variables. */
@@ -116,7 +117,10 @@ public final class ConnectionOptions {
         // connectTimeout covers only the TCP handshake, which a paused process completes.
         properties.put(
                 "loginTimeout", properties.getOrDefault("connectTimeout", Long.toString(SILENCE_TIMEOUT.toSeconds())));
-        if (hasRootCertificate()) {
+        properties.put("socketFactory", AbortableSocketFactory.class.getName());
+        if (properties.remove("sslrootcert", "system")) {
+            properties.putAll(Map.of("sslmode", "verify-full", "sslfactory", DefaultJavaSSLFactory.class.getName()));
+        } else if (hasRootCertificate()) {
             properties.replace("sslmode", "require", "verify-ca");
         }
         return properties;

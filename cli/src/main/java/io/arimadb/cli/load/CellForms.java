@@ -11,8 +11,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The first cell of each form in each column of a whole file. Formats are detected from these, so that a cell is judged
@@ -27,6 +31,17 @@ final class CellForms {
 
     private static final int MAX_CELL_LENGTH = 128;
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
+
+    private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+    /** Shared and without a queue, so that the parts in memory do not multiply with the files that are scanned at once. */
+    private static final ExecutorService SCANNERS = new ThreadPoolExecutor(
+            0,
+            THREAD_COUNT,
+            1,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().factory(),
+            new ThreadPoolExecutor.CallerRunsPolicy());
 
     /** {@code isNumeric} if the file stores the cell as a number. */
     record Cell(long rowNumber, String text, boolean isNumeric) {}
@@ -50,18 +65,14 @@ final class CellForms {
         CellForms forms = new CellForms(layout, options);
         Deque<Future<CellForms>> parts = new ArrayDeque<>();
         input.visitParts(part -> {
-            parts.add(CompletableFuture.supplyAsync(() -> new CellForms(layout, options).scanPart(part)));
-            if (parts.size() > Runtime.getRuntime().availableProcessors()) {
+            parts.add(SCANNERS.submit(() -> new CellForms(layout, options).scanPart(part)));
+            if (parts.size() > THREAD_COUNT) {
                 forms.appendPart(Blocking.await(parts.remove()));
             }
             return true;
         });
         parts.forEach(part -> forms.appendPart(Blocking.await(part)));
-        while (forms.tail.size() > 1
-                && forms.tail.getLast().isNote()
-                && !forms.tail.getLast().resemblesReading()) {
-            forms.tail.removeLast();
-        }
+        forms.removeFooter();
         forms.flushTail(0);
         return forms;
     }
@@ -95,6 +106,17 @@ final class CellForms {
         }
         minCellCount = Math.min(minCellCount, next.minCellCount);
         next.tail.forEach(this::addRow);
+    }
+
+    /** A row with a label such as Exported is data if it has a time where the last row without such a label has one. */
+    private void removeFooter() {
+        Optional<Row> dataRow =
+                tail.reversed().stream().filter(row -> !row.isNote()).findFirst();
+        while (tail.size() > 1
+                && tail.getLast().isNote()
+                && !dataRow.map(tail.getLast()::hasTimeLike).orElseGet(tail.getLast()::resemblesReading)) {
+            tail.removeLast();
+        }
     }
 
     private void addRow(Row row) {

@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DateOrder;
@@ -50,11 +51,14 @@ final class FormatDetector {
     /** Returns nothing if the column is ambiguous. */
     static Optional<TimeRanges.Kind> findRanges(SourceFile file, int column) {
         List<String> values = file.getForms(column);
-        return TimeRanges.findKind(values)
-                .or(() -> Optional.ofNullable(file.options().timeSuffix)
-                        .map(suffix -> suffix == LoadOptions.TimeSuffix.END
-                                ? TimeRanges.Kind.CLOCK
-                                : TimeRanges.findSeparatedKind(values)));
+        LoadOptions.TimeSuffix suffix = file.options().timeSuffix;
+        if (suffix == LoadOptions.TimeSuffix.END && values.stream().anyMatch(TimeRanges::mayBeClockRange)) {
+            return Optional.of(TimeRanges.Kind.CLOCK);
+        }
+        if (suffix == LoadOptions.TimeSuffix.OFFSET && TimeRanges.mayEndWithOffsets(values)) {
+            return Optional.of(TimeRanges.findSeparatedKind(values));
+        }
+        return TimeRanges.findKind(values);
     }
 
     /** Reads the file until only one order fits all dates of the column. */
@@ -107,7 +111,32 @@ final class FormatDetector {
         if (conventionalCount + oppositeCount == 0) {
             numericColumns.forEach(column -> checkAssumedSeparator(file, column, conventional));
         }
-        return oppositeCount > conventionalCount ? opposite : conventional;
+        if (oppositeCount > conventionalCount) {
+            checkShowsGrouping(file, numericColumns, opposite);
+            return opposite;
+        }
+        return conventional;
+    }
+
+    /** One 1.5 must not turn every 1,234 of a file with semicolons into thousands. Only a number such as 1,234.5 does. */
+    private static void checkShowsGrouping(SourceFile file, List<Integer> numericColumns, DecimalSeparator separator) {
+        DecimalSeparator conventional = separator.getOpposite();
+        Function<Integer, Stream<String>> groupedValues = column -> file.getTextForms(column).stream()
+                .filter(value -> separator.accepts(value) && value.indexOf(conventional.getCharacter()) >= 0);
+        if (numericColumns.stream().flatMap(groupedValues).allMatch(conventional::accepts)) {
+            for (int column : numericColumns) {
+                groupedValues.apply(column).findFirst().ifPresent(value -> {
+                    throw createSeparatorError(file, column, value);
+                });
+            }
+        }
+    }
+
+    private static InvalidInputException createSeparatorError(SourceFile file, int column, String value) {
+        return file.createValueError(
+                column,
+                value,
+                "the separator may mark decimals or thousands; pass --decimal-separator point or --decimal-separator comma");
     }
 
     /**
@@ -123,10 +152,7 @@ final class FormatDetector {
                         _ -> file.input().findConventionalSeparator().isEmpty()
                                 || values.stream().anyMatch(HUNDREDS.asMatchPredicate())));
         if (ambiguous.isPresent()) {
-            throw file.createValueError(
-                    column,
-                    ambiguous.get(),
-                    "the separator may mark decimals or thousands; pass --decimal-separator point or --decimal-separator comma");
+            throw createSeparatorError(file, column, ambiguous.get());
         }
         if (decimal.isPresent() && assumed == DecimalSeparator.COMMA) {
             file.printNotice(

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -22,6 +24,9 @@ import picocli.CommandLine.Option;
 
 /** How {@code load} interprets the cells of its files. */
 final class LoadOptions {
+    private static final Pattern DECIMAL_NUMBER =
+            Pattern.compile("(?!-?[1-9]\\d?[.,]\\d{3}$)(?<integer>-?\\d+)[.,](?<fraction>\\d*?)0*");
+
     enum Midnight {
         START,
         END
@@ -105,7 +110,7 @@ final class LoadOptions {
     @Option(
             names = "--time-suffix",
             paramLabel = "end|offset",
-            description = "What follows the dash in 03:00-04:00, where the file does not show it (default: refused).")
+            description = "What follows the dash in 03:00-04:00 (default: detected, or refused if ambiguous).")
     @Nullable
     TimeSuffix timeSuffix;
 
@@ -239,6 +244,17 @@ final class LoadOptions {
             case 4 -> Ascii.equalsIgnoreCase(cell, "NULL");
             default -> false;
         };
-        return isStandardMarker || nullMarkers.contains(cell);
+        return isStandardMarker
+                || nullMarkers.contains(cell)
+                || (!nullMarkers.isEmpty() && nullMarkers.contains(removeTrailingZeros(cell)));
+    }
+
+    /** Turns -999.0 and -999,90 into -999 and -999.9. Leaves 1,000, which may be a thousand. */
+    private static String removeTrailingZeros(String cell) {
+        Matcher matcher = DECIMAL_NUMBER.matcher(cell);
+        if (!matcher.matches()) {
+            return cell;
+        }
+        return matcher.group("integer") + (matcher.group("fraction").isEmpty() ? "" : "." + matcher.group("fraction"));
     }
 }

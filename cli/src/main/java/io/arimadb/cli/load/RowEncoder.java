@@ -4,7 +4,6 @@ import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.primitives.Doubles;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FilePart;
@@ -32,13 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one file to the table's types. Thread-safe. */
 final class RowEncoder {
-    /** A marker that also matches other spellings of its number, such as -999.0. */
-    private static final Pattern NUMERIC_MARKER = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d{1,2})?([eE][-+]?\\d+)?");
-
-    private static final Pattern SPLIT_NUMBER = Pattern.compile("(^|,)[-+]?[\\d.]+,\\d[\\d.]*(,|$)");
+    private static final Pattern SPLIT_NUMBER = Pattern.compile("(^|,)[-+]?\\d+(\\.\\d{3})*,(\\d+|\\d{3}\\.\\d+)(,|$)");
 
     private final SourceFile file;
-    private final double[] numericNullMarkers;
     private final DecimalSeparator decimalSeparator;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
@@ -84,10 +79,6 @@ final class RowEncoder {
                         .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
                         .map(Field::source)
                         .toList());
-        numericNullMarkers = file.options().nullMarkers.stream()
-                .filter(NUMERIC_MARKER.asMatchPredicate())
-                .mapToDouble(Double::parseDouble)
-                .toArray();
         fields.stream()
                 .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
                 .forEach(this::checkForms);
@@ -308,9 +299,7 @@ final class RowEncoder {
     }
 
     private void encodeNumber(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
-        if (field.source != periodColumn && isNumericNullMarker(cell, separator)) {
-            part.rows.writeNull();
-        } else if (field.type.isFloatingPoint()) {
+        if (field.type.isFloatingPoint()) {
             byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
             double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType);
             part.rows.writeDouble(field.type, value);
@@ -320,11 +309,6 @@ final class RowEncoder {
             part.rows.writeLong(field.type, value);
             part.totals.setValue(field.index, field.source == periodColumn ? 0 : (double) value);
         }
-    }
-
-    private boolean isNumericNullMarker(String cell, DecimalSeparator separator) {
-        Double value = numericNullMarkers.length == 0 ? null : Doubles.tryParse(separator.normalizeNumber(cell));
-        return value != null && Doubles.contains(numericNullMarkers, value);
     }
 
     /** Accepts 12.0 and 1e+05, as pandas and R write integers. */

@@ -161,7 +161,8 @@ record TimeParser(
         if (prefixed.matches()) {
             return prefixed.group("offset");
         }
-        if (CharMatcher.inRange('0', '9').matchesAnyOf(zone)) {
+        if (CharMatcher.inRange('0', '9').matchesAnyOf(zone)
+                && ZoneAbbreviations.findRegion(zone).isEmpty()) {
             throw new InvalidInputException(
                     "the zone %s is ambiguous; write an offset such as +01:00 or UTC+01:00", zone);
         }

@@ -60,16 +60,18 @@ final class TypeInference {
         return hasReadings || hasFormulas ? ColumnType.DOUBLE_PRECISION : ColumnType.TEXT;
     }
 
-    /** Returns a value that the floating-point {@code type} would change, if the column holds only digits. */
+    /** Returns a value that the floating-point {@code type} would change, if most of the column's values are only digits. */
     static Optional<String> findIdentifier(SourceFile file, int column, ColumnType type) {
-        List<String> values = file.getForms(column).stream()
-                .filter(MISSING_MARKER.asMatchPredicate().negate())
-                .toList();
+        Predicate<String> isDigits = CharMatcher.inRange('0', '9')::matchesAllOf;
         int exactDigitCount = type == ColumnType.REAL ? 7 : 15;
-        return values.stream()
+        return file.getForms(column).stream()
+                .filter(isDigits)
                 .filter(value -> value.length() > exactDigitCount || (value.length() > 1 && value.startsWith("0")))
                 .findFirst()
-                .filter(_ -> values.stream().allMatch(CharMatcher.inRange('0', '9')::matchesAllOf));
+                .filter(_ -> isMajority(
+                        file.readSampleValues(
+                                column, MISSING_MARKER.asMatchPredicate().negate()),
+                        isDigits));
     }
 
     /** Says so if a column that was inferred to be text holds numbers. */

@@ -299,6 +299,14 @@ class CellConversionTest {
         assertThat(loadRows("day,v\n24-Jan-05,1\n", "--date-order=ymd")).containsExactly("2024-01-05|1");
     }
 
+    @Test
+    void timeSuffixOverridesDetection() throws Exception {
+        assertThat(loadRows("t,v\n2024-01-30 22:00-06:00,1\n2024-01-31 23:00-06:00,2\n", "--time-suffix=end"))
+                .containsExactly("2024-01-30 22:00:00|1", "2024-01-31 23:00:00|2");
+        assertThat(loadRows("t,v\n2024-01-31 04:00-05:00,1\n2024-01-31 05:00-06:00,2\n", "--time-suffix=offset"))
+                .containsExactly("2024-01-31 09:00:00+00|1", "2024-01-31 11:00:00+00|2");
+    }
+
     private List<String> loadRows(String content, String... options) throws Exception {
         return loadIntoNewTable(writeFile(content), options).rows();
     }

@@ -39,6 +39,8 @@ class CellPositionTest {
             ts,mw        | %1$tF %1$tR,1.024        | 2024-03-01 00:00,872          | --decimal-separator
             ts;mw        | %1$tF %1$tR;0            | 2024-03-01 00:00;12.345       | --decimal-separator
             ts;mw        | %1$tF %1$tR;1,024        | 2024-03-01 00:00;1,000.5      | 1000.5
+            ts;mw        | %1$tF %1$tR;1,024        | 2024-03-01 00:00;1.5          | --decimal-separator
+            ts,meter,mw  | %1$tF %1$tR,0815,7       | 2024-03-01 00:00,-1,8         | 0815
             ts;mw        | %1$tF %1$tR;7            | 2024-03-01 00:00;12.5         | 12.5
             ts,mw        | %1$tF %1$tR,7            | 23/01/24 00:00,8              | --date-order
             ts,mw        | %1$tF %1$tR,7            | 23/01/2025 00:00,8            | 2025-01-23
@@ -82,6 +84,26 @@ class CellPositionTest {
         assertThat(loadIntoTable(schema, file, "--column-type=meter=double precision")
                         .rows())
                 .hasSize(ROW_COUNT + 1);
+    }
+
+    @Test
+    void skippedFooterAndNullMarkerDecideNoFormat() throws Exception {
+        String rows = "ts;a;b\n2024-01-31;1,234;-999.0\n2024-02-01;2,345;3,456\n";
+
+        assertThat(loadIntoNewTable(writeFile(rows + "Average;1,790.1;3.46\n"), "--null=-999")
+                        .rows())
+                .containsExactly("2024-01-31|1.234|NULL", "2024-02-01|2.345|3.456");
+        assertThat(loadIntoNewTable(writeFile("ts,a,b\n1,2,3,\n2,3,4,\nTotal,5,7\n"))
+                        .rows())
+                .hasSize(2);
+    }
+
+    @Test
+    void labelledLastRowWithTimeDecidesFormat() throws Exception {
+        Path file = writeFile(
+                "register;ts;kwh\n" + "Imported;2024-01-31;872\n".repeat(ROW_COUNT) + "Exported;2024-01-31;1,024\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--decimal-separator");
     }
 
     /** Returns the sorted rows, or the refusal without its location. */

@@ -230,6 +230,13 @@ class ClockChangeTest {
         loadWithAdvice(file).assertIsSeries("2024-10-26T23:00", 60, 4);
     }
 
+    @Test
+    void numericNullMarkerIsNoReadingAtSkippedTime() throws Exception {
+        Path file = writeFile("time,v", List.of("2024-03-10 01:00,0", "2024-03-10 02:00,-999.0", "2024-03-10 03:00,1"));
+
+        loadIntoNewTable(file, NEW_YORK, "--null=-999").assertIsSeries("2024-03-10T06:00", 60, 2);
+    }
+
     private Path writeTimes(String prefix, String times) throws IOException {
         return writeTimes("time,v", prefix, times);
     }

@@ -32,8 +32,13 @@ record Header(List<String> names, long firstDataLine) {
     }
 
     private static void checkSkippedRows(Path path, List<Row> rows, long headerLine, long dataLine) {
-        for (Row row : rows) {
-            if (row.number() >= dataLine && row.number() < headerLine && row.resemblesReading()) {
+        List<Row> skippedRows = rows.stream()
+                .filter(row -> row.number() >= dataLine && row.number() < headerLine)
+                .toList();
+        boolean hasNumericRows =
+                skippedRows.stream().filter(Row::hasMostlyNumbers).count() >= 2;
+        for (Row row : skippedRows) {
+            if (row.resemblesReading() || (hasNumericRows && row.hasMostlyNumbers())) {
                 throw new InvalidInputException(
                         "%s, line %d: this row may hold a reading, but the column names of the later rows are on line %d. Load exports with different columns or delimiters from separate files; to skip all lines before the names, pass --header-line %3$d",
                         path, row.number(), headerLine);

@@ -2,6 +2,7 @@ package io.arimadb.cli.load.file;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.Quantities;
@@ -40,7 +41,22 @@ public record Row(long number, List<String> cells, IntPredicate numericCells) {
 
     /** Returns whether the row has the form of a time with a reading, with its file's delimiter or with another. */
     public boolean resemblesReading() {
+        if (cells.stream().filter(cell -> !cell.isEmpty()).allMatch(Row::isTime)) {
+            return false;
+        }
         return resemblesReading(cells) || resemblesReading(ANY_DELIMITER.splitToList(String.join(",", cells)));
+    }
+
+    /** Returns whether most cells are numbers, as in a row with a label and an integer time, or in a detail of an export. */
+    boolean hasMostlyNumbers() {
+        return 2 * cells.stream().filter(DecimalSeparator::isNumber).count() > getWidth();
+    }
+
+    /** Returns whether this row has a time in the column of the first time of {@code other}, or else of its first number. */
+    public boolean hasTimeLike(Row other) {
+        int timeIndex = Iterables.indexOf(other.cells, Row::isTime);
+        int numberIndex = Iterables.indexOf(other.cells, DecimalSeparator::isNumber);
+        return timeIndex >= 0 ? isTime(getCell(timeIndex)) : numberIndex >= 0 && hasValue(numberIndex);
     }
 
     public boolean hasValues() {
@@ -67,7 +83,6 @@ public record Row(long number, List<String> cells, IntPredicate numericCells) {
         List<String> texts = cells.stream().filter(cell -> !cell.isEmpty()).toList();
         return texts.size() >= 2
                 && (isValue(texts.getFirst())
-                        || texts.stream().filter(DecimalSeparator::isNumber).count() * 2 > texts.size()
                         || (texts.stream().anyMatch(Row::isTime)
                                 && texts.stream()
                                         .anyMatch(text -> DecimalSeparator.isNumber(text)

@@ -91,6 +91,17 @@ public final class TimeRanges {
         return values.stream().allMatch(value -> removeSeparatedEnd(value).equals(value)) ? Kind.NONE : Kind.SEPARATED;
     }
 
+    /** Like {@link #hasClockPair}, but not for 01:00:00-02:00, whose two times differ in their precision. */
+    public static boolean mayBeClockRange(String text) {
+        Matcher matcher = CLOCK_RANGE.matcher(text);
+        return matcher.matches() && (matcher.group("startSeconds") == null || matcher.group("endSeconds") != null);
+    }
+
+    /** Returns false if one of {@code values} ends with a time that no zone has as its offset. */
+    public static boolean mayEndWithOffsets(List<String> values) {
+        return values.stream().flatMap(value -> findClockPair(value).stream()).allMatch(ClockPair::mayEndWithOffset);
+    }
+
     /** Returns whether {@code text} has the form of 01:00-02:00. */
     public static boolean hasClockPair(String text) {
         return findClockPair(text).isPresent();
