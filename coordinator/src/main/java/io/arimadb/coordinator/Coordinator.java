@@ -15,7 +15,6 @@ import io.arimadb.coordinator.maintenance.Maintenance;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
-import io.arimadb.coordinator.membership.WorkerWitnesses;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.coordinator.table.ReplicatedTables;
@@ -58,7 +57,6 @@ public final class Coordinator implements AutoCloseable {
             closeActions.push(membership::close);
             MembershipService membershipService = new MembershipService(catalog, membership, workerDirectory);
             services.add(membershipService);
-            catalog.setWorkerWitnesses(new WorkerWitnesses(workerDirectory, membership)::savePosition);
             BlockClient blockClient = new BlockClient(workerDirectory, membership);
             BlockPlacement placement = new BlockPlacement(catalog, membership, workerDirectory.getScheduler());
             tables = new ReplicatedTables(catalog, blockClient, placement, memoryBudget);

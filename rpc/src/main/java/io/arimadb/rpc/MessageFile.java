@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -60,9 +59,7 @@ public record MessageFile<T extends MessageLite>(int magic, int version, Parser<
     /** Returns nothing if {@code file} is missing or corrupt. */
     public Optional<T> findMessage(Path file) throws IOException {
         try {
-            return Optional.of(readMessage(file));
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
+            return Files.exists(file) ? Optional.of(readMessage(file)) : Optional.empty();
         } catch (CorruptDataException e) {
             LOGGER.warn("Ignoring a corrupt file: {}", e.getMessage());
             return Optional.empty();

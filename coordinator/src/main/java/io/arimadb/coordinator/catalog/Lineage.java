@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.StoredCatalog;
 import java.util.Map;
@@ -36,14 +34,6 @@ public record Lineage(
     public boolean accountsFor(CatalogPosition witnessed) {
         return includesRecord(witnessed.getIncarnation(), witnessed.getLogIndex())
                 || witnessed.getTerm() < recoveryTerm;
-    }
-
-    /** Returns a hash that is equal for two states of one incarnation only if they applied the same earlier records. */
-    public long hashEndedIncarnations() {
-        Hasher hasher = Hashing.sipHash24().newHasher();
-        lastIndexesByIncarnation.forEach(
-                (incarnation, index) -> hasher.putLong(incarnation).putLong(index));
-        return hasher.hash().asLong();
     }
 
     boolean isSkipped(long transactionId) {

@@ -4,10 +4,8 @@ import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogPosition;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -18,7 +16,6 @@ import java.util.function.Supplier;
 public final class WitnessReports {
     private final Supplier<CatalogState> localState;
     private final Map<String, CatalogPosition> positionsByWitness = new ConcurrentHashMap<>();
-    private final Set<String> reportingDiskIds = ConcurrentHashMap.newKeySet();
 
     public WitnessReports(Supplier<CatalogState> localState) {
         this.localState = localState;
@@ -37,19 +34,6 @@ public final class WitnessReports {
             return Optional.empty();
         }
         return Optional.of(lineage.position()).filter(local -> CatalogPositions.isAfter(local, position));
-    }
-
-    /** Like {@link #reportPosition}, for the worker with {@code diskId}. */
-    @CanIgnoreReturnValue
-    public Optional<CatalogPosition> reportWorkerPosition(String address, String diskId, CatalogPosition position) {
-        Optional<CatalogPosition> newPosition = reportPosition("the worker at " + address, position);
-        reportingDiskIds.add(diskId);
-        return newPosition;
-    }
-
-    /** Returns the disks of the workers that have reported to this process. */
-    public Set<String> getReportingDiskIds() {
-        return Collections.unmodifiableSet(reportingDiskIds);
     }
 
     /** Returns the open reports about one cluster, by witness. */

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,7 +48,6 @@ final class Admission {
     private final int coordinatorCount;
     private final LongSupplier nanoClock;
     private final Supplier<TermIndex> witnessedEntry;
-    private final BooleanSupplier hasHeardWitnesses;
     private volatile Stage stage = Stage.SURVEYING;
     private volatile long stageStartNanos;
     /** The highest term of any surveyed node. A vote that the disk has forgotten was in no later term. */
@@ -59,14 +57,12 @@ final class Admission {
 
     private CoordinatorStatus catchUpTarget = CoordinatorStatus.getDefaultInstance();
 
-    /** {@code witnessedEntry} returns an entry that is known to be committed. It covers every commit that some coordinator lacked once {@code hasHeardWitnesses} holds. */
+    /** {@code witnessedEntry} returns an entry that is known to be committed. */
     Admission(
             DiskHistoryStore history,
             int coordinatorCount,
             LongSupplier nanoClock,
-            Supplier<TermIndex> witnessedEntry,
-            BooleanSupplier hasHeardWitnesses) {
-        this.hasHeardWitnesses = hasHeardWitnesses;
+            Supplier<TermIndex> witnessedEntry) {
         this.witnessedEntry = witnessedEntry;
         this.history = history;
         this.coordinatorCount = coordinatorCount;
@@ -82,11 +78,6 @@ final class Admission {
 
     Stage getStage() {
         return stage;
-    }
-
-    /** Returns the term below which this coordinator refuses every leader and candidate, once no peer has brought it. */
-    long getRequiredTerm() {
-        return stage == Stage.VOTING && hasStageTimedOut() ? surveyedTerm : 0;
     }
 
     /**
@@ -116,8 +107,8 @@ final class Admission {
         // The log bound expires, or the death of a peer with an uncommitted entry would block every election.
         if (stage != Stage.VOTING
                 || (!request.getPreVote() && candidateTerm <= surveyedTerm)
-                || (candidateLastEntry.compareTo(surveyedEntry) < 0 && !canRelyOnWitnesses())
-                || candidateLastEntry.compareTo(witnessedEntry.get()) < 0) {
+                || candidateLastEntry.compareTo(witnessedEntry.get()) < 0
+                || (candidateLastEntry.compareTo(surveyedEntry) < 0 && !hasStageTimedOut())) {
             throw createRefusal("vote for this candidate of term " + candidateTerm);
         }
     }
@@ -137,11 +128,10 @@ final class Admission {
             history.recordRecovery(recovery.get());
             admitVoter();
         } else if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
-            if (hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && canRelyOnWitnesses())) {
+            if (hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut())) {
                 admitVoter();
             }
         } else if (hasAllPeers
-                && canPeersVouch(local, peers)
                 && getLastEntry(local).compareTo(surveyedEntry) >= 0
                 && !history.hasLostEntries(local.getLastEntryIndex())) {
             admitVoter();
@@ -152,19 +142,6 @@ final class Admission {
                     catchUpTarget.getLastEntryIndex());
             stage = Stage.CATCHING_UP;
         }
-    }
-
-    /** If a commit that this disk has forgotten is on no peer either, then a majority of the disks is damaged. */
-    private boolean canPeersVouch(CoordinatorStatus local, List<CoordinatorStatus> peers) {
-        long intactCount = peers.stream()
-                .filter(peer -> peer.getLastEntryIndex() >= 0 && !peer.getLostEntries())
-                .count();
-        boolean isNewCluster = surveyedEntry.getIndex() < 0 && local.getLastEntryIndex() < 0;
-        return isNewCluster || peers.isEmpty() || Quorum.isMajority(intactCount, coordinatorCount);
-    }
-
-    private boolean canRelyOnWitnesses() {
-        return hasStageTimedOut() && hasHeardWitnesses.getAsBoolean();
     }
 
     private void evaluateCatchUp(CoordinatorStatus local, List<CoordinatorStatus> peers) throws IOException {

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.MessageFile;
@@ -9,7 +8,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -57,18 +55,6 @@ record CatalogFiles(Path directory) {
         return getGroupDirectory().resolve("sm");
     }
 
-    /** Returns the directory in which Ratis receives snapshots, each in a directory of its own. */
-    Path getReceivingDirectory() {
-        return getGroupDirectory().resolve("tmp");
-    }
-
-    /** Ratis keeps every copy that it has refused or not received whole. */
-    void deleteReceivedSnapshots() throws IOException {
-        for (Path path : listFiles(getReceivingDirectory())) {
-            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
-    }
-
     /** Returns a new name, such as {@code raft.corrupt-TIME}, under which to keep the Raft directory. */
     Path createBackupPath(String label) {
         return directory.resolve("raft.%s-%d".formatted(label, System.currentTimeMillis()));
@@ -107,10 +93,6 @@ record CatalogFiles(Path directory) {
     }
 
     static List<Path> listFiles(Path parent) throws IOException {
-        try {
-            return MoreFiles.listFiles(parent);
-        } catch (NoSuchFileException _) {
-            return List.of();
-        }
+        return Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.of();
     }
 }

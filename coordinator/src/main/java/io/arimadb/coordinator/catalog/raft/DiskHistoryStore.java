@@ -4,8 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.WitnessQuorum;
-import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -14,11 +12,7 @@ import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -26,22 +20,17 @@ import java.util.Set;
  */
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 3, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 2, StoredDiskHistory.parser());
 
     private final Path file;
     private final int coordinatorId;
     private final DiskHistory.Builder history = DiskHistory.newBuilder();
     private final Object fileLock = new Object();
     private final boolean expectsSyncedIndex;
-    /** By cluster id, what peers have reported while this disk belonged to no cluster. */
-    private final Map<String, DiskHistory> pendingHistories = new HashMap<>();
-
-    private List<String> witnessDiskIds;
-    private int requiredWitnessCount;
     private long ownBootCount;
     private CatalogPosition position;
     private boolean hasLostEntries;
-    private volatile StoredDiskHistory saved;
+    private StoredDiskHistory saved;
 
     DiskHistoryStore(Path file, int coordinatorId, int coordinatorCount) throws IOException {
         this.file = file;
@@ -53,8 +42,6 @@ final class DiskHistoryStore {
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
-        witnessDiskIds = saved.getWitnessDiskIdsList();
-        requiredWitnessCount = saved.getRequiredWitnessCount();
         if (saved.hasHistory()) {
             history.setClusterId(saved.getHistory().getClusterId());
             mergeHistory(saved.getHistory());
@@ -66,24 +53,6 @@ final class DiskHistoryStore {
         return FORMAT.findMessage(file)
                 .map(StoredDiskHistory::getPosition)
                 .filter(position -> position.getIncarnation() != 0);
-    }
-
-    boolean wasSaved() {
-        return saved.hasHistory();
-    }
-
-    /** Returns whether the workers with {@code diskIds} include a witness of every commit that only some coordinators had. */
-    synchronized boolean includesWitnesses(Set<String> diskIds) {
-        return witnessDiskIds.stream().filter(diskIds::contains).count() >= requiredWitnessCount;
-    }
-
-    /** Remembers the workers for the next boot, unless {@code state} is an earlier one that is being replayed. */
-    synchronized void recordWitnesses(CatalogState state) {
-        if (state.getLineage().accountsFor(position) && !state.getClusterId().isEmpty()) {
-            WitnessQuorum quorum = WitnessQuorum.of(state);
-            witnessDiskIds = quorum.workers().stream().map(WorkerEntry::diskId).toList();
-            requiredWitnessCount = quorum.getReadCount();
-        }
     }
 
     synchronized DiskHistory getHistory() {
@@ -100,19 +69,13 @@ final class DiskHistoryStore {
                             .formatted(other.getBootCountsCount(), coordinatorId, history.getBootCountsCount()));
         }
         checkClusterId(other.getClusterId());
-        if (!other.getClusterId().equals(history.getClusterId())) {
-            // One of the two has no cluster, so their counts may be those of different clusters.
-            if (history.getClusterId().isEmpty()) {
-                pendingHistories.merge(
-                        other.getClusterId(),
-                        other,
-                        (first, second) ->
-                                mergeCounts(first.toBuilder(), second).build());
-            }
-            return false;
+        boolean hasNewBoot = false;
+        for (int id = 0; id < history.getBootCountsCount(); id++) {
+            hasNewBoot |= other.getBootCounts(id) > history.getBootCounts(id);
+            history.setBootCounts(id, Math.max(history.getBootCounts(id), other.getBootCounts(id)));
+            history.setCommitIndexes(id, Math.max(history.getCommitIndexes(id), other.getCommitIndexes(id)));
         }
-        List<Long> earlierBootCounts = List.copyOf(history.getBootCountsList());
-        return !mergeCounts(history, other).getBootCountsList().equals(earlierBootCounts);
+        return hasNewBoot;
     }
 
     synchronized void checkClusterId(String clusterId) {
@@ -147,14 +110,14 @@ final class DiskHistoryStore {
     /** {@code commitIndex} must be durable in the local log. */
     synchronized void recordProgress(String clusterId, long commitIndex) {
         if (!clusterId.isEmpty()) {
-            setClusterId(clusterId);
+            history.setClusterId(clusterId);
         }
         history.setCommitIndexes(coordinatorId, Math.max(getOwnCommitIndex(), commitIndex));
     }
 
     /** Makes this coordinator a witness of {@code recovery}, so that it elects no log from before it. */
     synchronized void recordRecovery(CatalogPosition recovery) {
-        setClusterId(recovery.getClusterId());
+        history.setClusterId(recovery.getClusterId());
         if (CatalogPositions.isAfter(recovery, position)) {
             position = recovery;
         }
@@ -182,9 +145,6 @@ final class DiskHistoryStore {
     /** Peers learn of the new boot only once it is saved, so that a crash here cannot make an intact disk outdated. */
     void recordAdmission() throws IOException {
         synchronized (this) {
-            pendingHistories
-                    .values()
-                    .forEach(pending -> ownBootCount = Math.max(ownBootCount, pending.getBootCounts(coordinatorId)));
             ownBootCount = Math.max(ownBootCount, history.getBootCounts(coordinatorId)) + 1;
             hasLostEntries = false;
         }
@@ -217,20 +177,6 @@ final class DiskHistoryStore {
         }
     }
 
-    private void setClusterId(String clusterId) {
-        history.setClusterId(clusterId);
-        Optional.ofNullable(pendingHistories.get(clusterId)).ifPresent(this::mergeHistory);
-        pendingHistories.clear();
-    }
-
-    private static DiskHistory.Builder mergeCounts(DiskHistory.Builder target, DiskHistory other) {
-        for (int id = 0; id < target.getBootCountsCount(); id++) {
-            target.setBootCounts(id, Math.max(target.getBootCounts(id), other.getBootCounts(id)));
-            target.setCommitIndexes(id, Math.max(target.getCommitIndexes(id), other.getCommitIndexes(id)));
-        }
-        return target;
-    }
-
     private synchronized StoredDiskHistory createMessage() {
         return StoredDiskHistory.newBuilder()
                 .setHistory(history)
@@ -238,8 +184,6 @@ final class DiskHistoryStore {
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)
                 .setHasSyncedIndex(true)
-                .addAllWitnessDiskIds(witnessDiskIds)
-                .setRequiredWitnessCount(requiredWitnessCount)
                 .build();
     }
 }

@@ -35,10 +35,6 @@ final class FollowerLink {
         }
     }
 
-    long getTerm() {
-        return term;
-    }
-
     void recordKeepalive() {
         appender.getFollower().updateLastRpcResponseTime();
     }

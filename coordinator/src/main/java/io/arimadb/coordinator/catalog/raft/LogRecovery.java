@@ -11,7 +11,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
@@ -40,14 +39,9 @@ final class LogRecovery {
     /**
      * Repairs the files, and records any loss of acknowledged entries in the history first. A single coordinator cannot
      * get them back, so it fails and changes nothing.
-     *
-     * @param minTerm the stored term is raised to this one
      */
-    LogSyncer prepareLog(long minTerm) throws IOException {
+    LogSyncer prepareLog() throws IOException {
         StoredLog log = new StoredLog(files);
-        if (!history.wasSaved()) {
-            history.recordProgress(log.replayEntries(Long.MAX_VALUE).getLast().getClusterId(), -1);
-        }
         long lastIndex = log.getLastEntry().getIndex();
         Optional<Long> syncedIndex = LogSyncer.readSyncedIndex(files);
         long requiredIndex = Math.max(syncedIndex.orElse(-1L), history.getOwnCommitIndex());
@@ -58,12 +52,9 @@ final class LogRecovery {
         } else if (syncedIndex.isEmpty()) {
             history.recordMissingSyncedIndex();
         }
-        log.repairFiles(syncedIndex.orElse(-1L));
-        files.deleteReceivedSnapshots();
-        // Ratis would prefer this list of members, which has no checksum, to the configured one.
-        Files.deleteIfExists(files.getSegmentDirectory().resolve("raft-meta.conf"));
+        log.deleteUnusableFiles();
         LogSyncer syncer = new LogSyncer(files, lastIndex);
-        repairTermFile(log.getLastEntry(), minTerm);
+        repairTermFile(log.getLastEntry());
         return syncer;
     }
 
@@ -100,29 +91,24 @@ final class LogRecovery {
      * The file of Ratis's term and vote has no checksum, and on a full disk Ratis replaces it with a truncated one. Any
      * higher term is a safe substitute, and terms grow more slowly than the clock's milliseconds. It costs one election.
      */
-    private void repairTermFile(TermIndex lastEntry, long minTerm) throws IOException {
+    private void repairTermFile(TermIndex lastEntry) throws IOException {
         Path file = files.getSegmentDirectory().resolve("raft-meta");
         Properties metadata = new Properties();
-        try {
+        if (Files.exists(file)) {
             metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
-        } catch (NoSuchFileException _) {
-            if (lastEntry.getIndex() < 0) {
-                return;
-            }
+        } else if (lastEntry.getIndex() < 0) {
+            return;
         }
         Long term = Longs.tryParse(metadata.getProperty("term", ""));
         if (term == null || term < lastEntry.getTerm() || !metadata.containsKey("votedFor")) {
-            writeTermFile(file, Longs.max(System.currentTimeMillis(), lastEntry.getTerm(), minTerm));
+            Path temporaryFile = Files.writeString(
+                    file.resolveSibling("raft-meta.tmp"),
+                    "term=%s%nvotedFor=%s%n"
+                            .formatted(
+                                    Math.max(System.currentTimeMillis(), lastEntry.getTerm()), config.coordinatorId()));
+            MessageFile.syncPath(temporaryFile);
+            MessageFile.publishFile(temporaryFile, file);
             LOGGER.warn("Replaced the term file {}, which was damaged or older than the log", file);
-        } else if (term < minTerm) {
-            writeTermFile(file, minTerm);
         }
-    }
-
-    private void writeTermFile(Path file, long term) throws IOException {
-        Path temporaryFile = Files.writeString(
-                file.resolveSibling("raft-meta.tmp"), "term=%s%nvotedFor=%s%n".formatted(term, config.coordinatorId()));
-        MessageFile.syncPath(temporaryFile);
-        MessageFile.publishFile(temporaryFile, file);
     }
 }

@@ -35,12 +35,10 @@ final class LogSyncer implements StateMachine.DataApi {
         MessageFile.createDirectories(files.getSnapshotDirectory());
         MessageFile.createDirectories(files.getSegmentDirectory());
         files.syncTree(files.getRaftDirectory());
-        // Written in any case, since the last write of this value may have failed to sync.
-        if (readSyncedIndex(files).isPresent()) {
-            FORMAT.overwriteFile(files.getSyncedIndexFile(), toMessage(lastIndex));
-        } else {
+        if (!readSyncedIndex(files).equals(Optional.of(lastIndex))) {
             FORMAT.replaceFile(files.getSyncedIndexFile(), toMessage(lastIndex));
         }
+        MessageFile.syncPath(files.getSyncedIndexFile());
         syncedIndex = lastIndex;
     }
 

@@ -9,7 +9,6 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
-import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import java.time.Duration;
@@ -46,14 +45,11 @@ final class PeerClient implements AutoCloseable {
 
     /** Sends the local status to every peer, and returns their replies by coordinator id. */
     Map<Integer, ListenableFuture<CoordinatorStatus>> exchangeStatus(CoordinatorStatus local) {
-        return Maps.toMap(listPeerIds(), id -> createStub(id, STATUS_TIMEOUT).exchangeStatus(local));
-    }
-
-    /** Returns a future that succeeds once every peer has applied {@code position}. */
-    ListenableFuture<?> waitForPosition(CatalogPosition position) {
-        return Futures.allAsList(listPeerIds().stream()
-                .map(id -> createStub(id, STATUS_TIMEOUT).waitForPosition(position))
-                .toList());
+        List<Integer> peerIds = IntStream.range(0, config.peers().size())
+                .filter(id -> id != config.coordinatorId())
+                .boxed()
+                .toList();
+        return Maps.toMap(peerIds, id -> createStub(id, STATUS_TIMEOUT).exchangeStatus(local));
     }
 
     /**
@@ -76,13 +72,6 @@ final class PeerClient implements AutoCloseable {
     @Override
     public void close() {
         channels.close();
-    }
-
-    private List<Integer> listPeerIds() {
-        return IntStream.range(0, config.peers().size())
-                .filter(id -> id != config.coordinatorId())
-                .boxed()
-                .toList();
     }
 
     private static void evaluateReplies(

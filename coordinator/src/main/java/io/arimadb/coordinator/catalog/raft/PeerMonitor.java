@@ -60,16 +60,14 @@ final class PeerMonitor implements AutoCloseable {
     private void runRound() throws IOException {
         node.restartIfFailed();
         List<CoordinatorStatus> statuses = collectStatuses();
-        CoordinatorStatus local = node.addLineage(node.getStatus());
+        CoordinatorStatus local = node.getStatus();
         node.getAdmission().updateStage(local, statuses);
-        node.recordRound(local, statuses);
         node.saveHistory();
         if (node.getAdmission().getStage() == Admission.Stage.SURVEYING && warningLimiter.tryAcquire()) {
             LOGGER.warn(
-                    "Waiting for enough coordinators with intact catalogs: the local log ends at index {}, unreachable coordinators are {}{}",
+                    "Waiting for enough coordinators with intact catalogs: the local log ends at index {}, unreachable coordinators are {}",
                     local.getLastEntryIndex(),
-                    unreachableIds,
-                    node.findMissingWitnesses().map("; "::concat).orElse(""));
+                    unreachableIds);
         }
         node.findFailure()
                 .or(() -> node.getLeaderId().isEmpty() ? node.findMissingCommit() : Optional.empty())
@@ -79,7 +77,7 @@ final class PeerMonitor implements AutoCloseable {
 
     private List<CoordinatorStatus> collectStatuses() throws IOException {
         List<CoordinatorStatus> statuses = new ArrayList<>();
-        for (var reply : peers.exchangeStatus(node.addLineage(node.getStatus())).entrySet()) {
+        for (var reply : peers.exchangeStatus(node.getStatus()).entrySet()) {
             int peerId = reply.getKey();
             try {
                 CoordinatorStatus status = RpcCalls.call(reply.getValue()::get);

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -13,7 +12,6 @@ import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
-import io.arimadb.coordinator.catalog.WitnessQuorum;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -32,7 +30,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,9 +45,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private static final Duration RETRY_CHECK_INTERVAL = Duration.ofMillis(50);
 
     private static final Duration WITNESS_CHECK_INTERVAL = Duration.ofMillis(250);
-    /** How long a single coordinator, which has no election that a witness could prevent, waits for their reports. */
-    private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(10);
-
     /** How long an interrupted command still waits for its outcome. */
     private static final Duration INTERRUPTED_TIMEOUT = Duration.ofSeconds(1);
 
@@ -61,13 +55,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private final RaftNode node;
     private final PeerMonitor monitor;
     private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
-    private final Stopwatch uptime = Stopwatch.createStarted();
-    /** Until it is set, only a cluster without workers has enough witnesses. */
-    private volatile Function<CatalogState, ListenableFuture<?>> workerWitnesses =
-            state -> WitnessQuorum.of(state).workers().isEmpty()
-                    ? Futures.immediateVoidFuture()
-                    : Futures.immediateCancelledFuture();
-
     private volatile boolean closed;
     private long joinedRecoveryTerm;
 
@@ -102,11 +89,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         catalog.monitor.start();
         Thread.ofPlatform().daemon().name("catalog-session").start(catalog::maintainSession);
         return catalog;
-    }
-
-    /** Sets the call that stores a state's position on {@link WitnessQuorum#getWriteCount} workers. */
-    public void setWorkerWitnesses(Function<CatalogState, ListenableFuture<?>> witnesses) {
-        workerWitnesses = witnesses;
     }
 
     /** Returns whether this coordinator has joined the cluster, is up to date and knows a leader. */
@@ -196,7 +178,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         RecordSender sender = new RecordSender(node, record);
         CompletableFuture<CatalogState> applied = watchState(
                 state -> CatalogStateMachine.findOutcome(state, record).isPresent());
-        boolean isApplied = retryDespiteInterruption(applied, sender::sendIfNeeded, () -> {});
+        boolean isApplied = retryUntilDone(applied, sender::sendIfNeeded, timeout);
+        if (!isApplied && Thread.interrupted()) {
+            isApplied = retryUntilDone(applied, () -> {}, INTERRUPTED_TIMEOUT);
+            Thread.currentThread().interrupt();
+        }
         applied.cancel(false);
         if (!isApplied) {
             ArimadbException cause = createWaitFailure();
@@ -205,35 +191,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                             ErrorCode.OUTCOME_UNKNOWN, "the change may or may not be committed: " + cause.getMessage())
                     : cause;
         }
-        if (CommitConfirmation.isRequired(record.getCommand())
-                && CatalogStateMachine.findOutcome(applied.resultNow(), record)
-                        .orElseThrow()
-                        .getErrorCode()
-                        .isEmpty()) {
-            confirmCommit(applied.resultNow());
-        }
-    }
-
-    private void confirmCommit(CatalogState state) {
-        try (CommitConfirmation confirmation = new CommitConfirmation(peers, workerWitnesses, state)) {
-            if (!retryDespiteInterruption(
-                    confirmation.getResult(), confirmation::sendIfNeeded, confirmation::sendIfNeeded)) {
-                throw new ArimadbException(
-                        ErrorCode.OUTCOME_UNKNOWN,
-                        "the change may or may not last: a majority of the coordinators has it, but neither all of them nor %d workers have confirmed it"
-                                .formatted(WitnessQuorum.of(state).getWriteCount()));
-            }
-        }
-    }
-
-    /** After an interruption, continues briefly with {@code lastAttempt}. */
-    private boolean retryDespiteInterruption(Future<?> result, Runnable attempt, Runnable lastAttempt) {
-        boolean isDone = retryUntilDone(result, attempt, timeout);
-        if (!isDone && Thread.interrupted()) {
-            isDone = retryUntilDone(result, lastAttempt, INTERRUPTED_TIMEOUT);
-            Thread.currentThread().interrupt();
-        }
-        return isDone;
     }
 
     private CatalogState readLatestState() {
@@ -265,11 +222,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     private void checkSession() {
         if (!joined.isDone()) {
-            if (config.peers().size() > 1
-                    || node.hasHeardWitnesses()
-                    || uptime.elapsed().compareTo(WITNESS_TIMEOUT) > 0) {
-                completeJoin();
-            }
+            completeJoin();
         } else if (getLocalState().getLineage().recoveryTerm() != joinedRecoveryTerm) {
             // This coordinator ran through a recovery, and the recovered state may predate its boot.
             startSession();
@@ -350,9 +303,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                 .formatted(
                         config.peers().size(),
                         timeout.toSeconds(),
-                        node.findMissingCommit()
-                                .or(node::findMissingWitnesses)
-                                .map("; "::concat)
-                                .orElse(""));
+                        node.findMissingCommit().map("; "::concat).orElse(""));
     }
 }

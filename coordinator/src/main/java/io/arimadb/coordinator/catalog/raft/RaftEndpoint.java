@@ -1,46 +1,31 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.protobuf.ByteString;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
-import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedFunction;
 
 /** Receives the other coordinators' messages, and passes those that {@link Admission} allows to Ratis. */
 final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
-    private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(1);
-
     private final RaftNode node;
-    private final Catalog catalog;
-    private final CatalogFiles files;
     private final DiskHistoryStore history;
     private final Admission admission;
     private final MessageSerializer serializer = new MessageSerializer();
 
-    RaftEndpoint(RaftNode node, Catalog catalog, CatalogFiles files, DiskHistoryStore history, Admission admission) {
-        this.catalog = catalog;
-        this.files = files;
+    RaftEndpoint(RaftNode node, DiskHistoryStore history, Admission admission) {
         this.node = node;
         this.history = history;
         this.admission = admission;
@@ -69,9 +54,6 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
                     && request.getLeaderTerm() == node.getDivision().getInfo().getCurrentTerm();
             return handleMessage(!isKeepalive, server -> {
                 admission.checkLeader(request.getLeaderTerm());
-                RaftLog log = node.getDivision().getRaftLog();
-                request.getEntriesList()
-                        .forEach(entry -> node.getRollbackGuard().checkOverwrite(log, TermIndex.valueOf(entry)));
                 return server.appendEntries(request);
             });
         });
@@ -83,7 +65,11 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
             return handleMessage(true, server -> {
                 admission.checkLeader(request.getLeaderTerm());
-                return new SnapshotReceiver(files, node.getRollbackGuard()).installPart(server, request);
+                MessageLite reply = server.installSnapshot(request);
+                if (request.getSnapshotChunk().getDone()) {
+                    node.syncSnapshot();
+                }
+                return reply;
             });
         });
     }
@@ -97,20 +83,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void exchangeStatus(CoordinatorStatus sender, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
             node.mergeStatus(sender);
-            return sender.getIncarnation() == 0 ? node.getStatus() : node.addLineage(node.getStatus());
-        });
-    }
-
-    @Override
-    public void waitForPosition(CatalogPosition position, StreamObserver<Acknowledgement> observer) {
-        Predicate<CatalogState> hasPosition =
-                state -> state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex());
-        RpcCalls.respond(observer, () -> {
-            if (!hasPosition.test(catalog.waitUntil(hasPosition, POSITION_TIMEOUT))) {
-                throw new ArimadbException(
-                        ErrorCode.UNAVAILABLE, "log index %d is not applied yet".formatted(position.getLogIndex()));
-            }
-            return Acknowledgement.getDefaultInstance();
+            return node.getStatus();
         });
     }
 

@@ -8,7 +8,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
@@ -33,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -65,11 +63,7 @@ final class RaftNode implements AutoCloseable {
 
     private final CoordinatorConfig config;
     private final PeerClient peers;
-    private final Catalog catalog;
     private final CatalogFiles files;
-    private final DivergenceGuard divergenceGuard = new DivergenceGuard();
-    private final ElectionTimeout electionTimeout = new ElectionTimeout();
-    private final AtomicBoolean hasReadFailed = new AtomicBoolean();
     private final RollbackGuard rollbackGuard;
     private final StallGuard stallGuard;
     private final Consumer<CatalogState> stateListener;
@@ -97,7 +91,6 @@ final class RaftNode implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.peers = peers;
-        this.catalog = catalog;
         this.stateListener = stateListener;
         this.roleListener = roleListener;
         int coordinatorCount = config.peers().size();
@@ -108,8 +101,7 @@ final class RaftNode implements AutoCloseable {
         peers.setClusterId(history::getClusterId);
         rollbackGuard =
                 new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
-        admission = new Admission(
-                history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry, this::hasHeardWitnesses);
+        admission = new Admission(history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry);
         transport = new RaftTransport(config, peers, history, this);
         stallGuard = new StallGuard(
                 files.directory(), coordinatorCount, () -> findDivision().map(RaftServer.Division::getRaftLog));
@@ -124,7 +116,7 @@ final class RaftNode implements AutoCloseable {
                                     config.peers().stream()
                                             .map(CoordinatorConfig.Peer::raftAddress)
                                             .toList())
-                            .interceptServices(List.of(new RaftEndpoint(this, catalog, files, history, admission))),
+                            .interceptServices(List.of(new RaftEndpoint(this, history, admission))),
                     handlerThreads);
         } catch (RuntimeException e) {
             stallGuard.close();
@@ -141,7 +133,7 @@ final class RaftNode implements AutoCloseable {
         directoryLock = files.lockDirectory();
         recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
         LogRecovery logRecovery = new LogRecovery(files, history, config);
-        LogSyncer syncer = logRecovery.prepareLog(0);
+        LogSyncer syncer = logRecovery.prepareLog();
         try {
             startServer(syncer);
         } catch (IOException | RuntimeException e) {
@@ -150,54 +142,26 @@ final class RaftNode implements AutoCloseable {
             }
             checkWritable();
             logRecovery.discardLog(e);
-            startServer(logRecovery.prepareLog(0));
+            startServer(logRecovery.prepareLog());
         }
         admission.startSurvey();
     }
 
-    /** Ratis refuses all writes after one has failed, such as on a full disk. That write may have left a torn entry.
-     * A restart also repairs a log that cannot be read, and is the only way to raise the term or the election timeout.
-     */
+    /** Ratis refuses all writes after one has failed, such as on a full disk. That write may have left a torn entry. */
     void restartIfFailed() throws IOException {
         RaftServer.Division current = requireNonNull(division);
-        long term = current.getInfo().getCurrentTerm();
-        long requiredTerm = admission.getRequiredTerm();
         if (findDivision().isEmpty()
                 || ((RaftStateMachine) current.getStateMachine()).hasLogFailed()
-                || hasReadFailed.getAndSet(false)
-                || hasElectionFailed(current)
-                || term < requiredTerm
-                || electionTimeout.recordTerm(term, getLeaderId().isPresent())) {
+                || hasElectionFailed(current)) {
             checkWritable();
             LOGGER.warn("Restarting the catalog's Raft server after a failure");
             current.getRaftServer().close();
-            LogSyncer syncer = new LogRecovery(files, history, config).prepareLog(requiredTerm);
+            LogSyncer syncer = new LogRecovery(files, history, config).prepareLog();
             if (history.hasLostEntries(syncer.getSyncedIndex())) {
                 admission.startSurvey();
             }
             startServer(syncer);
         }
-    }
-
-    /** Ratis only retries when it cannot read an entry or a snapshot that a follower needs. */
-    void recordReadFailure() {
-        hasReadFailed.set(true);
-    }
-
-    boolean hasHeardWitnesses() {
-        return history.includesWitnesses(catalog.getWitnessReports().getReportingDiskIds());
-    }
-
-    Optional<String> findMissingWitnesses() {
-        return admission.getStage() == Admission.Stage.SURVEYING && !hasHeardWitnesses()
-                ? Optional.of("a coordinator that starts without all of its peers must hear from more workers")
-                : Optional.empty();
-    }
-
-    /** Records the statuses of one exchange with all peers. */
-    void recordRound(CoordinatorStatus local, List<CoordinatorStatus> statuses) {
-        divergenceGuard.compareHistories(local, statuses);
-        history.recordWitnesses(catalog.getLocalState());
     }
 
     /** Throws the file system's error if the catalog's directory accepts no more data. */
@@ -223,7 +187,7 @@ final class RaftNode implements AutoCloseable {
 
     /** Describes why this coordinator must refuse statements and cannot lead. */
     Optional<String> findFailure() {
-        return rollbackGuard.findRollback().or(divergenceGuard::findDivergence).or(stallGuard::findWithdrawal);
+        return rollbackGuard.findRollback().or(stallGuard::findWithdrawal);
     }
 
     Optional<String> findStall() {
@@ -243,7 +207,7 @@ final class RaftNode implements AutoCloseable {
 
     /** Throws if entries from this leader could overwrite commits that only the follower has. */
     void checkFollower(int followerId) {
-        if (rollbackGuard.hasDiverged(followerId, getLeaderEpoch() != 0)) {
+        if (getLeaderEpoch() != 0 && rollbackGuard.hasDiverged(followerId)) {
             throw new ArimadbException(
                     ErrorCode.UNAVAILABLE, "coordinator %d has commits that this leader lacks".formatted(followerId));
         }
@@ -254,6 +218,12 @@ final class RaftNode implements AutoCloseable {
         if (!request.getPreVote()) {
             MessageFile.syncPath(files.getSegmentDirectory());
         }
+    }
+
+    /** Ratis acknowledges a snapshot without syncing it. */
+    void syncSnapshot() throws IOException {
+        MessageFile.syncEntries(files.getSnapshotDirectory());
+        MessageFile.syncPath(files.getGroupDirectory());
     }
 
     long getFullyReplicatedIndex() {
@@ -271,16 +241,6 @@ final class RaftNode implements AutoCloseable {
                 .ifPresent(status::setRecovery);
         return status.setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
-                .setLostEntries(history.hasLostEntries(lastEntry.getIndex()))
-                .build();
-    }
-
-    /** Adds what {@link DivergenceGuard} compares. It is part of no reply to a read, as its cost grows with the elections. */
-    CoordinatorStatus addLineage(CoordinatorStatus status) {
-        Lineage lineage = catalog.getLocalState().getLineage();
-        return status.toBuilder()
-                .setIncarnation(lineage.position().getIncarnation())
-                .setLineageHash(lineage.hashEndedIncarnations())
                 .build();
     }
 
@@ -394,7 +354,7 @@ final class RaftNode implements AutoCloseable {
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(toPeerId(config.coordinatorId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, members))
-                .setProperties(RaftSettings.createProperties(files.getRaftDirectory(), electionTimeout.getMaxTimeout()))
+                .setProperties(RaftSettings.createProperties(files.getRaftDirectory()))
                 .setParameters(transport.createParameters())
                 .setStateMachine(new RaftStateMachine(files, syncer, this::publishState, roleListener))
                 .setOption(RaftStorage.StartupOption.RECOVER)

@@ -25,30 +25,22 @@ final class RaftSettings {
     static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-    /** {@link ElectionTimeout} raises it for slow disks. */
-    static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
-
-    /** The slowest link on which a follower catches up. */
-    private static final long MIN_BYTES_PER_SECOND = 100_000;
+    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
     private RaftSettings() {}
 
-    static Duration getRequestTimeout(int byteCount) {
-        return REQUEST_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
-    }
-
-    static RaftProperties createProperties(Path storageDirectory, Duration maxElectionTimeout) {
+    static RaftProperties createProperties(Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
-        configureElections(properties, maxElectionTimeout);
+        configureElections(properties);
         configureLog(properties);
         return properties;
     }
 
-    private static void configureElections(RaftProperties properties, Duration maxTimeout) {
+    private static void configureElections(RaftProperties properties) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(maxTimeout));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(MAX_ELECTION_TIMEOUT));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(Duration.ofMillis(50)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(Duration.ofMillis(200)));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, toTimeDuration(Duration.ofMillis(100)));
@@ -60,8 +52,9 @@ final class RaftSettings {
     }
 
     private static void configureLog(RaftProperties properties) {
-        // With the other policy, Ratis deletes whatever it fails to read. LogRecovery has removed the real damage.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
+        // LogRecovery has already accounted for the entries that this policy cuts off.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
         // Makes Ratis wait for LogSyncer after its own fsync, and not before it.
         RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
         // Logging the commit index doubles the fsyncs, and a restarted node waits for a leader anyway.

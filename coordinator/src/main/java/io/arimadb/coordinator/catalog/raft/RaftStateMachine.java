@@ -11,12 +11,10 @@ import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -92,16 +90,9 @@ final class RaftStateMachine extends BaseStateMachine {
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
-    /** Ratis pauses the state machine while it replaces the snapshot directory with the leader's snapshot, and
-     * then deletes the log without a sync. So the new snapshot is made durable first, in the old directory too.
-     */
+    /** Ratis pauses the state machine while it replaces the snapshot directory with the leader's snapshot. */
     @Override
     public synchronized void pause() {
-        try {
-            SnapshotFiles.syncReceivedSnapshots(files);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }
@@ -201,13 +192,6 @@ final class RaftStateMachine extends BaseStateMachine {
 
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-        // Ratis takes a directory that it fails to list for an empty one.
-        List<Path> storedFiles = SnapshotFiles.listSnapshots(files);
-        if (!storedFiles.isEmpty()
-                && (snapshot == null
-                        || !snapshot.getTermIndex().equals(SnapshotFiles.getLastEntry(storedFiles.getFirst())))) {
-            throw new FileSystemException(storedFiles.getFirst().toString(), null, "cannot be loaded");
-        }
         latestSnapshot = snapshot;
         if (snapshot != null) {
             setState(

@@ -100,7 +100,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         // Ratis would ignore the vote of an empty log, which Admission allows only for a new or recovered catalog.
         return RequestVoteReplyProto.newBuilder()
                 .mergeFrom(waitForReply(
-                        createStub(request.getServerRequest(), request).requestVote(wrapRequest(request)), () -> {}))
+                        createStub(request.getServerRequest()).requestVote(wrapRequest(request)), () -> {}))
                 .clearLastEntry()
                 .build();
     }
@@ -121,11 +121,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         try {
             checkFollower(request.getServerRequest());
             return InstallSnapshotReplyProto.parseFrom(waitForReply(
-                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)), () -> {}));
+                    createStub(request.getServerRequest()).installSnapshot(wrapRequest(request)), () -> {}));
         } catch (IOException e) {
-            if (String.valueOf(e.getMessage()).contains("MD5 mismatch")) {
-                node.recordReadFailure();
-            }
             // Ratis retries a snapshot without any delay.
             Uninterruptibles.sleepUninterruptibly(RaftSettings.HEARTBEAT_INTERVAL);
             throw e;
@@ -141,13 +138,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
-        FollowerLink link = new FollowerLink(appender);
-        FollowerLink previous = links.put(follower.getId(), link);
-        // Within a term, Ratis replaces an appender only after it has failed, as it does on an entry that it cannot
-        // read.
-        if (previous != null && previous.getTerm() == link.getTerm()) {
-            node.recordReadFailure();
-        }
+        links.put(follower.getId(), new FollowerLink(appender));
         return appender;
     }
 
@@ -197,19 +188,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request) {
-        return createStub(request.getServerRequest(), request).appendEntries(wrapRequest(limitCommitIndex(request)));
-    }
-
-    /** Ratis takes a missing previous entry for a match at index 0, and so commits an entry that it has not compared. */
-    static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
-        long lastIndex = request.getEntriesCount() == 0
-                ? -1
-                : request.getEntriesList().getLast().getIndex();
-        return request.hasPreviousLog()
-                ? request
-                : request.toBuilder()
-                        .setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex))
-                        .build();
+        return createStub(request.getServerRequest()).appendEntries(wrapRequest(request));
     }
 
     /** Ratis sends one request at a time, so a slow fsync on the followers would otherwise look like a lost majority. */
@@ -224,8 +203,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 MoreExecutors.directExecutor());
     }
 
-    private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header, MessageLite request) {
-        return peers.createStub(getRecipientId(header), RaftSettings.getRequestTimeout(request.getSerializedSize()));
+    private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header) {
+        return peers.createStub(getRecipientId(header), RaftSettings.REQUEST_TIMEOUT);
     }
 
     private RatisMessage wrapRequest(MessageLite request) {

@@ -1,8 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.collect.Maps;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.rpc.CatalogPositions;
@@ -13,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Keeps a catalog that lacks a witnessed commit from being elected, from answering, and from overwriting a log that has
@@ -85,34 +82,12 @@ final class RollbackGuard {
                         .formatted(lastEntry.getIndex(), describeReport(report), ADVICE));
     }
 
-    /**
-     * For a leader: returns whether the follower holds commits of another history.
-     *
-     * @param isReady whether the leader has applied all earlier terms
-     */
-    boolean hasDiverged(int followerId, boolean isReady) {
-        CatalogPosition local = localState.get().getLineage().position();
+    /** For a leader that has applied all earlier terms: returns whether the follower holds commits of another history. */
+    boolean hasDiverged(int followerId) {
         CatalogPosition position = getOpenReports().get(getWitnessName(followerId));
         return position != null
-                && (isReady
-                        ? position.getIncarnation() != local.getIncarnation()
-                        : position.getLogIndex() <= local.getLogIndex());
-    }
-
-    /** For a follower: throws if its {@code log} would have to give up a commit to hold the leader's {@code entry}. */
-    void checkOverwrite(RaftLog log, TermIndex entry) {
-        CatalogPosition position = history.getPosition();
-        if (entry.getIndex() <= position.getLogIndex() && position.getTerm() > 0 && conflictsWith(log, entry)) {
-            throw new ArimadbException(
-                    ErrorCode.UNAVAILABLE,
-                    "coordinator %d has committed another entry at log index %d than its leader has"
-                            .formatted(coordinatorId, entry.getIndex()));
-        }
-    }
-
-    static boolean conflictsWith(RaftLog log, TermIndex entry) {
-        TermIndex own = log.getTermIndex(entry.getIndex());
-        return own != null && own.getTerm() != entry.getTerm();
+                && position.getIncarnation()
+                        != localState.get().getLineage().position().getIncarnation();
     }
 
     static TermIndex toEntry(CatalogPosition position) {

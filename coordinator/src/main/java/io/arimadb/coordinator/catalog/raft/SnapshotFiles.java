@@ -7,7 +7,6 @@ import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -25,26 +24,7 @@ final class SnapshotFiles {
 
     /** Returns the latest first. */
     static List<Path> listSnapshots(CatalogFiles files) throws IOException {
-        return listSnapshots(files.getSnapshotDirectory());
-    }
-
-    /** Makes each snapshot that was received whole durable, both where it is and among the current ones. */
-    static void syncReceivedSnapshots(CatalogFiles files) throws IOException {
-        for (Path directory : CatalogFiles.listFiles(files.getReceivingDirectory())) {
-            MessageFile.syncEntries(directory);
-            for (Path file : listSnapshots(directory)) {
-                Path copy = files.getSnapshotDirectory().resolve(file.getFileName());
-                if (Files.exists(getDigestFile(file)) && Files.notExists(copy)) {
-                    Files.copy(file, copy);
-                    MessageFile.syncPath(copy);
-                }
-            }
-        }
-        MessageFile.syncPath(files.getSnapshotDirectory());
-    }
-
-    private static List<Path> listSnapshots(Path directory) throws IOException {
-        return CatalogFiles.listFiles(directory).stream()
+        return CatalogFiles.listFiles(files.getSnapshotDirectory()).stream()
                 .filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
                         .matcher(String.valueOf(file.getFileName()))
                         .matches())

@@ -3,9 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
-import io.arimadb.rpc.MessageFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +17,6 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +27,7 @@ final class StoredLog {
 
     private final CatalogFiles files;
     private final List<LogEntryProto> entries = new ArrayList<>();
-    /** The segments that hold {@link #entries}. */
+    /** The segments that adjoin each other and the snapshot. */
     private final List<Segment> usableSegments = new ArrayList<>();
 
     private @Nullable Path snapshotFile;
@@ -51,9 +48,7 @@ final class StoredLog {
         for (LogSegmentPath segment : listSegments()) {
             addSegment(segment);
         }
-        // Terms never decrease along a log, so these entries belong to one that the snapshot has replaced.
-        if (!entries.isEmpty() && entries.getFirst().getTerm() < snapshotEntry.getTerm()) {
-            entries.clear();
+        if (!usableSegments.isEmpty() && usableSegments.getLast().lastIndex < snapshotEntry.getIndex()) {
             usableSegments.clear();
         }
     }
@@ -84,34 +79,19 @@ final class StoredLog {
         return states;
     }
 
-    /**
-     * Leaves only the snapshot and the entries after it, in segments that are whole and durable.
-     *
-     * <p>Entries under the snapshot go, since Ratis would send them to a follower although they may differ from the
-     * committed ones. Those after {@code syncedIndex} are written again, since a failed fsync leaves them readable in the
-     * page cache and no later one writes them.
-     */
-    void repairFiles(long syncedIndex) throws IOException {
-        Set<Path> segmentFiles = new HashSet<>();
-        for (Segment segment : usableSegments) {
-            Path file = files.getSegmentDirectory().resolve(segment.getName());
-            if (segment.isDamaged
-                    || !file.equals(segment.file)
-                    || segment.entries.getLast().getIndex() > syncedIndex) {
-                writeSegment(segment.entries, file);
-            }
-            segmentFiles.add(file);
-        }
+    /** Leaves only the readable prefix. Ratis cuts the last segment at its damage when it opens the log. */
+    void deleteUnusableFiles() throws IOException {
         Set<Path> unusableFiles = new HashSet<>(CatalogFiles.listFiles(files.getSnapshotDirectory()));
         listSegments().forEach(segment -> unusableFiles.add(segment.getPath()));
-        unusableFiles.removeAll(segmentFiles);
+        usableSegments.forEach(segment -> unusableFiles.remove(segment.file));
         if (snapshotFile != null) {
-            // The snapshot must be durable before the entries under it are deleted.
-            MessageFile.syncEntries(files.getSnapshotDirectory());
             unusableFiles.removeAll(List.of(snapshotFile, SnapshotFiles.getDigestFile(snapshotFile)));
         }
         for (Path file : unusableFiles) {
             Files.delete(file);
+        }
+        for (Segment segment : usableSegments) {
+            segment.correctName();
         }
         if (snapshotFile != null) {
             SnapshotFiles.repairDigest(snapshotFile);
@@ -126,38 +106,27 @@ final class StoredLog {
                 .toList();
     }
 
-    private void writeSegment(List<LogEntryProto> segmentEntries, Path file) throws IOException {
-        Path temporaryFile = files.directory().resolve("segment.tmp");
-        Files.deleteIfExists(temporaryFile);
-        ByteBuffer buffer =
-                ByteBuffer.allocate(2 * RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT.getSizeInt());
-        try (var output = new SegmentedRaftLogOutputStream(
-                temporaryFile.toFile(), false, RaftSettings.SEGMENT_BYTES.getSize(), 1, buffer)) {
-            for (LogEntryProto entry : segmentEntries) {
-                output.write(entry);
-            }
-        }
-        MessageFile.syncPath(temporaryFile);
-        MessageFile.publishFile(temporaryFile, file);
-    }
-
-    /** A segment that repeats earlier entries is what an interrupted repair has left. */
     private void addSegment(LogSegmentPath path) throws IOException {
-        Segment segment = readSegment(path);
-        isDamaged |= segment.isDamaged;
-        segment.entries.removeIf(entry -> entry.getIndex() <= getLastEntry().getIndex());
-        if (segment.entries.isEmpty()) {
+        List<LogEntryProto> segmentEntries = readSegment(path);
+        if (segmentEntries.isEmpty()) {
             return;
         }
-        if (segment.entries.getFirst().getIndex() != getLastEntry().getIndex() + 1) {
-            isDamaged = true;
-            return;
+        long firstIndex = segmentEntries.getFirst().getIndex();
+        if (usableSegments.isEmpty() || firstIndex != usableSegments.getLast().lastIndex + 1) {
+            if (firstIndex > snapshotEntry.getIndex() + 1 || !entries.isEmpty()) {
+                isDamaged = true;
+                return;
+            }
+            usableSegments.clear();
         }
-        usableSegments.add(segment);
-        entries.addAll(segment.entries);
+        usableSegments.add(
+                new Segment(path.getPath(), firstIndex, segmentEntries.getLast().getIndex()));
+        segmentEntries.stream()
+                .filter(entry -> entry.getIndex() > snapshotEntry.getIndex())
+                .forEach(entries::add);
     }
 
-    private static Segment readSegment(LogSegmentPath path) throws IOException {
+    private List<LogEntryProto> readSegment(LogSegmentPath path) throws IOException {
         List<LogEntryProto> segmentEntries = new ArrayList<>();
         try {
             LogSegment.readSegmentFile(
@@ -172,20 +141,17 @@ final class StoredLog {
                 throw e;
             }
             LOGGER.warn("Log segment {} is damaged after {} entries: {}", path, segmentEntries.size(), e.toString());
-            return new Segment(path.getPath(), segmentEntries, true);
+            isDamaged = true;
         }
-        return new Segment(path.getPath(), segmentEntries, false);
+        return segmentEntries;
     }
 
-    private record Segment(Path file, List<LogEntryProto> entries, boolean isDamaged) {
-        /** Ratis names a segment by the indexes of its entries. */
-        String getName() {
-            return String.valueOf(file.getFileName()).startsWith("log_inprogress")
-                    ? "log_inprogress_" + entries.getFirst().getIndex()
-                    : "log_%d-%d"
-                            .formatted(
-                                    entries.getFirst().getIndex(),
-                                    entries.getLast().getIndex());
+    private record Segment(Path file, long firstIndex, long lastIndex) {
+        /** Ratis finds a closed segment by the indexes of the entries that it could read. */
+        void correctName() throws IOException {
+            if (!String.valueOf(file.getFileName()).startsWith("log_inprogress")) {
+                Files.move(file, file.resolveSibling("log_%d-%d".formatted(firstIndex, lastIndex)));
+            }
         }
     }
 }

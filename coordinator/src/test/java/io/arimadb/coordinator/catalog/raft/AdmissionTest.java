@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.rpc.proto.CoordinatorStatus;
-import io.arimadb.rpc.proto.DiskHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +26,11 @@ class AdmissionTest {
     private DiskHistoryStore history;
     private Admission admission;
     private TermIndex witnessedEntry = TermIndex.INITIAL_VALUE;
-    private boolean hasHeardWitnesses = true;
 
     @BeforeEach
     void restartNode() throws IOException {
         history = new DiskHistoryStore(directory.resolve("disk-history"), 0, 3);
-        admission = new Admission(history, 3, clock::get, () -> witnessedEntry, () -> hasHeardWitnesses);
+        admission = new Admission(history, 3, clock::get, () -> witnessedEntry);
         admission.startSurvey();
     }
 
@@ -118,57 +116,6 @@ class AdmissionTest {
         assertThatThrownBy(() -> history.mergeHistory(
                         history.getHistory().toBuilder().setClusterId("second").build()))
                 .hasMessageContaining("belongs to cluster first, not to second");
-    }
-
-    @Test
-    void emptyPeerDoesNotVouchForAnOutdatedDisk() throws IOException {
-        expireSurvey();
-        assertStage(Admission.Stage.SURVEYING, 5, createStatus(5), createStatus(-1));
-        assertStage(
-                Admission.Stage.SURVEYING,
-                5,
-                createStatus(5),
-                createStatus(4).toBuilder().setLostEntries(true).build());
-        assertStage(Admission.Stage.VOTING, 5, createStatus(5), createStatus(4));
-    }
-
-    @Test
-    void emptyDiskNeitherKeepsNorSpreadsTheHistoryOfAnotherCluster() {
-        DiskHistory foreign = history.getHistory().toBuilder()
-                .setClusterId("foreign")
-                .setBootCounts(1, 7)
-                .build();
-        history.mergeHistory(foreign);
-        assertThat(history.getHistory().getBootCounts(1)).isZero();
-
-        history.mergeHistory(
-                foreign.toBuilder().setClusterId("own").setBootCounts(1, 2).build());
-        history.recordProgress("own", 5);
-        history.mergeHistory(foreign.toBuilder().clearClusterId().build());
-        assertThat(history.getHistory().getBootCounts(1)).isEqualTo(2);
-    }
-
-    @Test
-    void restartWithoutAPeerWaitsForTheWorkers() throws IOException {
-        admitAndRestart();
-        hasHeardWitnesses = false;
-        expireSurvey();
-        assertStage(Admission.Stage.SURVEYING, 5, createStatus(5));
-
-        hasHeardWitnesses = true;
-        assertStage(Admission.Stage.VOTING, 5, createStatus(5));
-    }
-
-    @Test
-    void surveyedLogBindsTheVoteUntilTheWorkersAreHeard() throws IOException {
-        admitAndRestart();
-        hasHeardWitnesses = false;
-        assertStage(Admission.Stage.VOTING, 5, createStatus(5), createStatus(10));
-        expireSurvey();
-        assertThatThrownBy(() -> checkCandidate(TERM + 1, 5)).hasMessageContaining("cannot vote");
-
-        hasHeardWitnesses = true;
-        checkCandidate(TERM + 1, 5);
     }
 
     private void admitAndRestart() throws IOException {

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
-import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -20,8 +19,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -169,44 +166,6 @@ class RejoinTest extends RaftCatalogTestBase {
             Files.delete(file);
         }
         assertThatThrownBy(() -> cluster.startNodes(0)).hasMessageContaining("may have been acknowledged");
-    }
-
-    @Test
-    void substituteTermOfADamagedDiskDoesNotBlockTheOthers() throws IOException {
-        startCluster(3);
-        createUser(0, "acknowledged");
-        assertUserExists("acknowledged", 0, 1, 2);
-        cluster.stopNodes(0, 1, 2);
-        Files.writeString(Collections.min(cluster.listFiles(0, "raft-meta")), "");
-        Files.writeString(cluster.listFiles(0, "log_inprogress").getFirst(), "");
-
-        cluster.startNodes(0, 1, 2);
-
-        assertUserExists("acknowledged", 1, 2, 0);
-    }
-
-    @Test
-    void storedMemberListIsNotTrusted() throws IOException {
-        startCluster(3);
-        createUser(0, "acknowledged");
-        CatalogState state = cluster.getCatalog(0).read();
-        cluster.stopNodes(0, 1, 2);
-        CatalogFiles files = CatalogFiles.inDataDirectory(cluster.getDataDirectory(0));
-        SnapshotFiles.publishSnapshot(
-                files, RollbackGuard.toEntry(state.getLineage().position()), SnapshotFiles.writeSnapshot(files, state));
-        Path memberFile = files.getSegmentDirectory().resolve("raft-meta.conf");
-        LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(memberFile)).toBuilder();
-        entry.setIndex(state.getLogIndex())
-                .getConfigurationEntryBuilder()
-                .getPeersBuilder(1)
-                .setId(ByteString.copyFromUtf8("9"));
-        Files.write(memberFile, entry.build().toByteArray());
-
-        cluster.startNodes(0);
-
-        assertThat(cluster.getCatalog(0).getDivision().getRaftConf().getCurrentPeers())
-                .extracting(peer -> peer.getId().toString())
-                .containsExactlyInAnyOrder("0", "1", "2");
     }
 
     private boolean hasPurgedLog(int id) throws IOException {
