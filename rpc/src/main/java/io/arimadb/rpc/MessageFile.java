@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -56,10 +57,12 @@ public record MessageFile<T extends MessageLite>(int magic, int version, Parser<
         publishFile(temporaryFile, file);
     }
 
-    /** Returns nothing if {@code file} is missing or corrupt. */
+    /** Returns nothing if {@code file} is missing or corrupt. Any other failure to read it is thrown. */
     public Optional<T> findMessage(Path file) throws IOException {
         try {
-            return Files.exists(file) ? Optional.of(readMessage(file)) : Optional.empty();
+            return Optional.of(readMessage(file));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
         } catch (CorruptDataException e) {
             LOGGER.warn("Ignoring a corrupt file: {}", e.getMessage());
             return Optional.empty();

@@ -96,7 +96,7 @@ public final class Worker implements AutoCloseable {
                 config.bindAddress().host(),
                 config.bindAddress().port(),
                 config.tls(),
-                WorkerIdCheck.interceptServices(membership::getWorkerId, services));
+                WorkerIdCheck.interceptServices(membership::getWorkerId, membership::getClusterId, services));
         membership.joinCluster(config.coordinators());
         // Workers on loopback share one machine and often serve only short series, so they warm up on demand.
         boolean isLoopback = new InetSocketAddress(config.bindAddress().host(), 0)

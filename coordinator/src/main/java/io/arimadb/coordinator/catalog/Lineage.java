@@ -69,7 +69,7 @@ public record Lineage(
                 .build();
     }
 
-    static Lineage decodeLineage(StoredCatalog.Lineage message) {
+    public static Lineage decodeLineage(StoredCatalog.Lineage message) {
         return new Lineage(
                 message.getPosition(),
                 TreePMap.from(message.getLastIndexesByIncarnationMap()),

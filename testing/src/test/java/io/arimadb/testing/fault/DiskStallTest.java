@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableList;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.server.Health;
+import io.arimadb.common.Blocking;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Test;
 /** A node whose fsync does not return must say so, and must not hold up the others. */
 class DiskStallTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    /** Long enough that a busy machine causes no election. */
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private static DiskHooks disks;
     private static ProcessCluster cluster;
@@ -32,10 +36,14 @@ class DiskStallTest {
     @BeforeAll
     static void startCluster() throws IOException {
         disks = new DiskHooks();
-        cluster = ProcessCluster.start(new ClusterOptions(0, 3, 1, 2, null), new TestLaunchSettings() {
+        // A commit that a coordinator lacks needs one worker with a working disk.
+        cluster = ProcessCluster.start(new ClusterOptions(0, 3, 2, 2, null), new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
-                return disks.getJavaOptions(node);
+                return ImmutableList.<String>builder()
+                        .addAll(disks.getJavaOptions(node))
+                        .add("-Darimadb.electionTimeoutMillis=" + ELECTION_TIMEOUT.toMillis())
+                        .build();
             }
         });
     }
@@ -55,7 +63,7 @@ class DiskStallTest {
         try (var _ = disks.startFault(List.of(leader), FileChannelHook.STALLED)) {
             runSql(cluster, followerId, "CREATE TABLE during_leader_stall (ts bigint)");
 
-            assertThat(getHealth(leader)).startsWith("disk stalled");
+            await().atMost(TIMEOUT).until(() -> getHealth(leader).startsWith("disk stalled"));
             assertThat(getHealth(cluster.getCoordinators().get(followerId))).isEqualTo("ok");
             assertThatThrownBy(() -> runSql(cluster, leaderId, "SELECT count(*) FROM during_leader_stall"))
                     .hasMessageContaining("disk stalled");
@@ -79,6 +87,8 @@ class DiskStallTest {
             runSql(cluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
             await().atMost(TIMEOUT)
                     .until(() -> nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
+            // The follower now hears no heartbeat, until its election timer has expired.
+            Blocking.sleep(ELECTION_TIMEOUT.multipliedBy(2));
         }
 
         await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));

@@ -8,8 +8,9 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * and an old copy of a disk looks like a restart, so every boot must be admitted.
  *
  * <pre>
- * SURVEYING -> VOTING       nothing contradicts the disk, or no peer has a later log
+ * SURVEYING -> VOTING       nothing contradicts the disk, and enough peers or workers could have
+ * SURVEYING -> VOTING       a majority of intact peers has no later log, or all logs are empty
  * SURVEYING -> VOTING       a coordinator offers a recovered catalog, which supersedes every disk
  * SURVEYING -> CATCHING_UP  the disk is empty or outdated, and the other voters have a leader and a majority
  * CATCHING_UP -> VOTING     everything that was in the leader's log is committed here
@@ -44,10 +46,21 @@ final class Admission {
         VOTING
     }
 
+    /** Asks the workers for the commits that they have seen. */
+    interface WitnessSurvey {
+        /** Returns whether so many have answered that every acknowledged commit is accounted for. */
+        boolean surveyWitnesses() throws IOException;
+    }
+
     private final DiskHistoryStore history;
     private final int coordinatorCount;
     private final LongSupplier nanoClock;
     private final Supplier<TermIndex> witnessedEntry;
+    private final WitnessSurvey witnessSurvey;
+    /** By coordinator id. A peer's later answer replaces its earlier one, which may have come from a foreign disk. */
+    private final Map<Integer, TermIndex> surveyedEntries = new HashMap<>();
+
+    private volatile boolean hasSurveyedWitnesses;
     private volatile Stage stage = Stage.SURVEYING;
     private volatile long stageStartNanos;
     /** The highest term of any surveyed node. A vote that the disk has forgotten was in no later term. */
@@ -62,7 +75,9 @@ final class Admission {
             DiskHistoryStore history,
             int coordinatorCount,
             LongSupplier nanoClock,
-            Supplier<TermIndex> witnessedEntry) {
+            Supplier<TermIndex> witnessedEntry,
+            WitnessSurvey witnessSurvey) {
+        this.witnessSurvey = witnessSurvey;
         this.witnessedEntry = witnessedEntry;
         this.history = history;
         this.coordinatorCount = coordinatorCount;
@@ -72,12 +87,18 @@ final class Admission {
     /** Ends any earlier admission, and starts the survey timeout. */
     void startSurvey() {
         stage = Stage.SURVEYING;
+        hasSurveyedWitnesses = false;
         catchUpTarget = CoordinatorStatus.getDefaultInstance();
         stageStartNanos = nanoClock.getAsLong();
     }
 
     Stage getStage() {
         return stage;
+    }
+
+    /** Returns the term that the local server must reach, since it may neither vote nor follow in an earlier one. */
+    long getMinTerm() {
+        return stage == Stage.SURVEYING ? 0 : surveyedTerm;
     }
 
     /**
@@ -89,7 +110,11 @@ final class Admission {
         switch (stage) {
             case SURVEYING -> evaluateSurvey(local, peers);
             case CATCHING_UP -> evaluateCatchUp(local, peers);
-            case VOTING -> {}
+            case VOTING -> {
+                if (hasStageTimedOut() && getLastEntry(local).compareTo(surveyedEntry) < 0) {
+                    var _ = surveyWitnesses();
+                }
+            }
         }
     }
 
@@ -108,7 +133,7 @@ final class Admission {
         if (stage != Stage.VOTING
                 || (!request.getPreVote() && candidateTerm <= surveyedTerm)
                 || candidateLastEntry.compareTo(witnessedEntry.get()) < 0
-                || (candidateLastEntry.compareTo(surveyedEntry) < 0 && !hasStageTimedOut())) {
+                || (candidateLastEntry.compareTo(surveyedEntry) < 0 && !(hasStageTimedOut() && hasSurveyedWitnesses))) {
             throw createRefusal("vote for this candidate of term " + candidateTerm);
         }
     }
@@ -116,8 +141,17 @@ final class Admission {
     private void evaluateSurvey(CoordinatorStatus local, List<CoordinatorStatus> peers) throws IOException {
         for (CoordinatorStatus peer : peers) {
             surveyedTerm = Math.max(surveyedTerm, peer.getTerm());
-            surveyedEntry = Collections.max(List.of(surveyedEntry, getLastEntry(peer)));
+            surveyedEntries.put(peer.getCoordinatorId(), getLastEntry(peer));
         }
+        surveyedEntry =
+                surveyedEntries.values().stream().max(TermIndex::compareTo).orElse(TermIndex.INITIAL_VALUE);
+        // Every majority that has committed an entry includes one of these peers. An empty disk proves nothing.
+        boolean hasIntactMajority = coordinatorCount == 1
+                || Quorum.isMajority(
+                        peers.stream()
+                                .filter(peer -> peer.getLastEntryIndex() >= 0 && !peer.getLostEntries())
+                                .count(),
+                        coordinatorCount);
         boolean hasAllPeers = peers.size() + 1 == coordinatorCount;
         Optional<CatalogPosition> recovery = Stream.concat(Stream.of(local), peers.stream())
                 .filter(CoordinatorStatus::hasRecovery)
@@ -126,12 +160,21 @@ final class Admission {
                 .filter(position -> RollbackGuard.toEntry(position).compareTo(witnessedEntry.get()) >= 0);
         if (recovery.isPresent()) {
             history.recordRecovery(recovery.get());
+            peers.stream()
+                    .map(CoordinatorStatus::getHistory)
+                    .filter(other -> other.getClusterId().equals(history.getClusterId()))
+                    .forEach(history::mergeHistory);
             admitVoter();
         } else if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
-            if (hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut())) {
+            boolean hasWaited =
+                    hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut());
+            if (hasWaited && (hasIntactMajority || surveyWitnesses())) {
                 admitVoter();
             }
         } else if (hasAllPeers
+                && (hasIntactMajority
+                        || (local.getLastEntryIndex() < 0
+                                && peers.stream().noneMatch(CoordinatorStatus::getLostEntries)))
                 && getLastEntry(local).compareTo(surveyedEntry) >= 0
                 && !history.hasLostEntries(local.getLastEntryIndex())) {
             admitVoter();
@@ -142,6 +185,11 @@ final class Admission {
                     catchUpTarget.getLastEntryIndex());
             stage = Stage.CATCHING_UP;
         }
+    }
+
+    private boolean surveyWitnesses() throws IOException {
+        hasSurveyedWitnesses = hasSurveyedWitnesses || witnessSurvey.surveyWitnesses();
+        return hasSurveyedWitnesses;
     }
 
     private void evaluateCatchUp(CoordinatorStatus local, List<CoordinatorStatus> peers) throws IOException {
@@ -155,8 +203,9 @@ final class Admission {
     /** The target is fixed within a term, so that a stream of writes cannot keep it out of reach. */
     @CanIgnoreReturnValue
     private boolean updateCatchUpTarget(List<CoordinatorStatus> peers) {
-        Optional<CoordinatorStatus> newLeader = Quorum.findConfirmedLeader(peers, coordinatorCount)
-                .filter(leader -> leader.getTerm() > catchUpTarget.getTerm());
+        Optional<CoordinatorStatus> leader = Quorum.findConfirmedLeader(peers, coordinatorCount);
+        leader.map(CoordinatorStatus::getHistory).ifPresent(history::adoptHistory);
+        Optional<CoordinatorStatus> newLeader = leader.filter(status -> status.getTerm() > catchUpTarget.getTerm());
         catchUpTarget = newLeader.orElse(catchUpTarget);
         return newLeader.isPresent();
     }

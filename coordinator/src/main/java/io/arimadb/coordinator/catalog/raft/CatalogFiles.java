@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.MessageFile;
@@ -8,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.apache.ratis.protocol.RaftGroupId;
 /** The layout of {@code DATA_DIR/catalog}, including the part that Ratis defines. */
 record CatalogFiles(Path directory) {
     static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+    private static final int WRITE_PROBE_BYTES = 1 << 16;
 
     static CatalogFiles inDataDirectory(Path dataDirectory) {
         return new CatalogFiles(dataDirectory.toAbsolutePath().resolve("catalog"));
@@ -35,8 +39,38 @@ record CatalogFiles(Path directory) {
         return directory.resolve("recovery");
     }
 
-    Path getTemporarySnapshotFile() {
-        return directory.resolve("snapshot.tmp");
+    /** Returns a new name, since the writer of a stopped Raft server may still be running. */
+    Path createTemporarySnapshotPath() {
+        return directory.resolve("snapshot-%s.tmp".formatted(UUID.randomUUID()));
+    }
+
+    Path getTransferDirectory() {
+        return getGroupDirectory().resolve("tmp");
+    }
+
+    Path getReceivedSnapshotFile() {
+        return getTransferDirectory().resolve("snapshot-received");
+    }
+
+    /** Deletes the snapshots that were not completely written or received. */
+    void deleteTemporaryFiles() throws IOException {
+        for (Path file : listFiles(directory)) {
+            if (String.valueOf(file.getFileName()).matches("snapshot.*\\.tmp")) {
+                Files.deleteIfExists(file);
+            }
+        }
+        for (Path path : listFiles(getTransferDirectory())) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Throws the file system's error if the directory accepts no more data. */
+    void checkWritable() throws IOException {
+        Files.write(
+                directory.resolve("write-probe"),
+                new byte[WRITE_PROBE_BYTES],
+                StandardOpenOption.CREATE,
+                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     Path getRaftDirectory() {
@@ -93,6 +127,10 @@ record CatalogFiles(Path directory) {
     }
 
     static List<Path> listFiles(Path parent) throws IOException {
-        return Files.isDirectory(parent) ? MoreFiles.listFiles(parent) : List.of();
+        try {
+            return MoreFiles.listFiles(parent);
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
     }
 }

@@ -27,6 +27,7 @@ final class DiskHistoryStore {
     private final DiskHistory.Builder history = DiskHistory.newBuilder();
     private final Object fileLock = new Object();
     private final boolean expectsSyncedIndex;
+    private final boolean isNew;
     private long ownBootCount;
     private CatalogPosition position;
     private boolean hasLostEntries;
@@ -39,6 +40,7 @@ final class DiskHistoryStore {
                 .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
         saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
         expectsSyncedIndex = saved.getHasSyncedIndex();
+        isNew = !saved.hasHistory();
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
@@ -55,11 +57,24 @@ final class DiskHistoryStore {
                 .filter(position -> position.getIncarnation() != 0);
     }
 
+    /** Returns whether the file was missing or corrupt, and the cluster is still unknown. */
+    synchronized boolean isNew() {
+        return isNew && getClusterId().isEmpty();
+    }
+
+    /** Merges the history of a coordinator that this one is about to follow, whose cluster it thereby joins. */
+    synchronized void adoptHistory(DiskHistory other) {
+        if (getClusterId().isEmpty()) {
+            history.setClusterId(other.getClusterId());
+        }
+        mergeHistory(other);
+    }
+
     synchronized DiskHistory getHistory() {
         return history.build();
     }
 
-    /** Returns whether a boot count increased. Refuses the history of a different cluster. */
+    /** Returns whether a boot count increased. Refuses the history of a different cluster, and ignores one that may be. */
     @CanIgnoreReturnValue
     synchronized boolean mergeHistory(DiskHistory other) {
         if (other.getBootCountsCount() != history.getBootCountsCount()) {
@@ -69,6 +84,9 @@ final class DiskHistoryStore {
                             .formatted(other.getBootCountsCount(), coordinatorId, history.getBootCountsCount()));
         }
         checkClusterId(other.getClusterId());
+        if (!other.getClusterId().equals(history.getClusterId())) {
+            return false;
+        }
         boolean hasNewBoot = false;
         for (int id = 0; id < history.getBootCountsCount(); id++) {
             hasNewBoot |= other.getBootCounts(id) > history.getBootCounts(id);
@@ -152,6 +170,11 @@ final class DiskHistoryStore {
         synchronized (this) {
             history.setBootCounts(coordinatorId, ownBootCount);
         }
+    }
+
+    /** Returns whether the repair of the log has found a loss since the last admission. */
+    synchronized boolean hasLostEntries() {
+        return hasLostEntries;
     }
 
     /** Returns whether a log that ends at {@code lastEntryIndex} lacks entries that this coordinator once held. */

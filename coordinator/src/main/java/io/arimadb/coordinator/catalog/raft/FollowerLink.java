@@ -35,6 +35,10 @@ final class FollowerLink {
         }
     }
 
+    long getTerm() {
+        return term;
+    }
+
     void recordKeepalive() {
         appender.getFollower().updateLastRpcResponseTime();
     }

@@ -1,16 +1,13 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.storage.CorruptDataException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
@@ -52,26 +49,17 @@ final class LogRecovery {
         } else if (syncedIndex.isEmpty()) {
             history.recordMissingSyncedIndex();
         }
-        log.deleteUnusableFiles();
+        if (history.isNew() && lastIndex >= 0) {
+            // Otherwise the log of another cluster would pass for an outdated one of this cluster.
+            history.recordProgress(log.replayEntries(lastIndex).getLast().getClusterId(), -1);
+        }
+        files.deleteTemporaryFiles();
+        log.repairFiles(syncedIndex.orElse(-1L));
+        // Ratis would prefer this list of members, which has no checksum, to the configured one.
+        Files.deleteIfExists(files.getSegmentDirectory().resolve("raft-meta.conf"));
         LogSyncer syncer = new LogSyncer(files, lastIndex);
         repairTermFile(log.getLastEntry());
         return syncer;
-    }
-
-    /** Sets aside a log that Ratis could not open, so that the peers replace it. */
-    void discardLog(Exception failure) throws IOException {
-        history.recordLostEntries();
-        Path original = files.createBackupPath("corrupt");
-        MessageFile.publishFile(files.getRaftDirectory(), original);
-        LOGGER.warn("Starting with an empty catalog; the original files are in {}", original, failure);
-    }
-
-    /** Returns whether {@code failure} points at the permissions or the release, and not at the files' content. */
-    static boolean isSetupFailure(Throwable failure) {
-        return Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof FileSystemException
-                        || (cause instanceof ArimadbException expected
-                                && expected.getCode() == ErrorCode.UNSUPPORTED_FORMAT_VERSION));
     }
 
     private void recordLoss(StoredLog log, String reason) throws IOException {
@@ -94,10 +82,14 @@ final class LogRecovery {
     private void repairTermFile(TermIndex lastEntry) throws IOException {
         Path file = files.getSegmentDirectory().resolve("raft-meta");
         Properties metadata = new Properties();
-        if (Files.exists(file)) {
+        try {
             metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
-        } else if (lastEntry.getIndex() < 0) {
-            return;
+        } catch (NoSuchFileException _) {
+            if (lastEntry.getIndex() < 0) {
+                return;
+            }
+        } catch (IllegalArgumentException _) {
+            metadata.clear();
         }
         Long term = Longs.tryParse(metadata.getProperty("term", ""));
         if (term == null || term < lastEntry.getTerm() || !metadata.containsKey("votedFor")) {

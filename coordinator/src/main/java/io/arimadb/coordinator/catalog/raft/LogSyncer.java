@@ -35,10 +35,11 @@ final class LogSyncer implements StateMachine.DataApi {
         MessageFile.createDirectories(files.getSnapshotDirectory());
         MessageFile.createDirectories(files.getSegmentDirectory());
         files.syncTree(files.getRaftDirectory());
-        if (!readSyncedIndex(files).equals(Optional.of(lastIndex))) {
+        if (readSyncedIndex(files).isPresent()) {
+            FORMAT.overwriteFile(files.getSyncedIndexFile(), toMessage(lastIndex));
+        } else {
             FORMAT.replaceFile(files.getSyncedIndexFile(), toMessage(lastIndex));
         }
-        MessageFile.syncPath(files.getSyncedIndexFile());
         syncedIndex = lastIndex;
     }
 
@@ -66,11 +67,6 @@ final class LogSyncer implements StateMachine.DataApi {
             return CompletableFuture.failedFuture(e);
         }
         return new DeferredAction(this::recordTruncation);
-    }
-
-    /** The installation of a snapshot discards Ratis's queued writes and truncations. */
-    synchronized void cancelTruncation() {
-        maxSyncedIndex = Long.MAX_VALUE;
     }
 
     private synchronized void recordFlush(long logIndex) throws IOException {

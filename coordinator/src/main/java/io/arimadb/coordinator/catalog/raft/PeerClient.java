@@ -6,11 +6,14 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerIdCheck;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
+import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +23,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Calls to the other coordinators. Replies are handled on network threads, so busy virtual threads cannot delay them. */
+/** Calls to the other coordinators, and to the workers as witnesses. Replies are handled on network threads, so busy virtual threads cannot delay them. */
 final class PeerClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
@@ -43,24 +46,34 @@ final class PeerClient implements AutoCloseable {
                 .withDeadlineAfter(timeout);
     }
 
-    /** Sends the local status to every peer, and returns their replies by coordinator id. */
-    Map<Integer, ListenableFuture<CoordinatorStatus>> exchangeStatus(CoordinatorStatus local) {
-        List<Integer> peerIds = IntStream.range(0, config.peers().size())
+    WitnessServiceGrpc.WitnessServiceFutureStub createWitnessStub(WorkerEntry worker, Duration timeout) {
+        return WitnessServiceGrpc.newFutureStub(
+                        WorkerIdCheck.attachWorkerId(channels.getChannel(worker.address()), worker.id()))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(timeout);
+    }
+
+    List<Integer> listPeerIds() {
+        return IntStream.range(0, config.peers().size())
                 .filter(id -> id != config.coordinatorId())
                 .boxed()
                 .toList();
-        return Maps.toMap(peerIds, id -> createStub(id, STATUS_TIMEOUT).exchangeStatus(local));
+    }
+
+    /** Sends the local status to every peer, and returns their replies by coordinator id. */
+    Map<Integer, ListenableFuture<CoordinatorStatus>> exchangeStatus(CoordinatorStatus local) {
+        return Maps.toMap(listPeerIds(), id -> createStub(id, STATUS_TIMEOUT).exchangeStatus(local));
     }
 
     /**
-     * Finds, in one round trip, a log index that covers every acknowledged command. The future fails if the replies
+     * Finds, in one round trip, a leader whose commit index covers every acknowledged command. The future fails if the replies
      * confirm no leader.
      *
      * <p>Ratis's linearizable read is not used: it confirms leadership only once per commit index, so an idle leader that
      * was paused and deposed returns stale state.
      */
-    CompletableFuture<Long> requestReadIndex(CoordinatorStatus local) {
-        CompletableFuture<Long> readIndex = new CompletableFuture<>();
+    CompletableFuture<CoordinatorStatus> requestReadIndex(CoordinatorStatus local) {
+        CompletableFuture<CoordinatorStatus> readIndex = new CompletableFuture<>();
         List<ListenableFuture<CoordinatorStatus>> replies =
                 new ArrayList<>(exchangeStatus(local).values());
         replies.add(Futures.immediateFuture(local));
@@ -75,14 +88,13 @@ final class PeerClient implements AutoCloseable {
     }
 
     private static void evaluateReplies(
-            List<ListenableFuture<CoordinatorStatus>> replies, CompletableFuture<Long> readIndex) {
+            List<ListenableFuture<CoordinatorStatus>> replies, CompletableFuture<CoordinatorStatus> readIndex) {
         boolean isLastReply = replies.stream().allMatch(Future::isDone);
         List<CoordinatorStatus> statuses = replies.stream()
                 .filter(reply -> reply.state() == Future.State.SUCCESS)
                 .map(Future::resultNow)
                 .toList();
-        Quorum.findConfirmedLeader(statuses, replies.size())
-                .ifPresent(leader -> readIndex.complete(leader.getCommitIndex()));
+        Quorum.findConfirmedLeader(statuses, replies.size()).ifPresent(readIndex::complete);
         if (isLastReply && !readIndex.isDone()) {
             readIndex.completeExceptionally(
                     new ArimadbException(ErrorCode.UNAVAILABLE, "no majority confirms a leader"));

@@ -58,16 +58,18 @@ final class PeerMonitor implements AutoCloseable {
     }
 
     private void runRound() throws IOException {
-        node.restartIfFailed();
+        node.getServer().maintainServer();
         List<CoordinatorStatus> statuses = collectStatuses();
         CoordinatorStatus local = node.getStatus();
         node.getAdmission().updateStage(local, statuses);
+        node.raiseTerm();
         node.saveHistory();
         if (node.getAdmission().getStage() == Admission.Stage.SURVEYING && warningLimiter.tryAcquire()) {
             LOGGER.warn(
-                    "Waiting for enough coordinators with intact catalogs: the local log ends at index {}, unreachable coordinators are {}",
+                    "Waiting for enough coordinators with intact catalogs: the local log ends at index {}, unreachable coordinators are {}{}",
                     local.getLastEntryIndex(),
-                    unreachableIds);
+                    unreachableIds,
+                    node.findWitnessShortage().map("; "::concat).orElse(""));
         }
         node.findFailure()
                 .or(() -> node.getLeaderId().isEmpty() ? node.findMissingCommit() : Optional.empty())

@@ -19,13 +19,19 @@ final class Quorum {
     static Optional<CoordinatorStatus> findConfirmedLeader(List<CoordinatorStatus> statuses, int coordinatorCount) {
         return statuses.stream()
                 .filter(CoordinatorStatus::getLeader)
-                .filter(leader -> isMajority(countVotersUpToTerm(statuses, leader.getTerm()), coordinatorCount))
+                .filter(leader -> isMajority(countVotersUpToTerm(statuses, leader), coordinatorCount))
                 .findAny();
     }
 
-    private static long countVotersUpToTerm(List<CoordinatorStatus> statuses, long term) {
+    /** A coordinator with an empty disk hears from any cluster, so the voters may not be the leader's. */
+    private static long countVotersUpToTerm(List<CoordinatorStatus> statuses, CoordinatorStatus leader) {
+        String clusterId = leader.getHistory().getClusterId();
         return statuses.stream()
-                .filter(status -> status.getVoter() && status.getTerm() <= term)
+                .filter(status -> status.getVoter() && status.getTerm() <= leader.getTerm())
+                .filter(status -> clusterId.isEmpty()
+                        || List.of("", clusterId).contains(status.getHistory().getClusterId()))
+                .map(CoordinatorStatus::getCoordinatorId)
+                .distinct()
                 .count();
     }
 }

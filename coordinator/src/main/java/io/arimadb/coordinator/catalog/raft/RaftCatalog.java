@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private final RaftNode node;
     private final PeerMonitor monitor;
     private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
+    private final AtomicBoolean arePeersLate = new AtomicBoolean();
     private volatile boolean closed;
     private long joinedRecoveryTerm;
 
@@ -63,7 +65,14 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         this.config = config;
         this.timeout = timeout;
         peers = new PeerClient(config);
-        node = new RaftNode(config, peers, this, this::publishState, leaderServices::requestCheck);
+        node = new RaftNode(
+                config,
+                peers,
+                this,
+                this::publishState,
+                leaderServices::requestCheck,
+                position -> watchState(
+                        state -> state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex())));
         monitor = new PeerMonitor(node, peers);
     }
 
@@ -159,6 +168,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node.close();
     }
 
+    RaftNode getNode() {
+        return node;
+    }
+
     RaftServer.Division getDivision() {
         return node.getDivision();
     }
@@ -178,11 +191,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         RecordSender sender = new RecordSender(node, record);
         CompletableFuture<CatalogState> applied = watchState(
                 state -> CatalogStateMachine.findOutcome(state, record).isPresent());
-        boolean isApplied = retryUntilDone(applied, sender::sendIfNeeded, timeout);
-        if (!isApplied && Thread.interrupted()) {
-            isApplied = retryUntilDone(applied, () -> {}, INTERRUPTED_TIMEOUT);
-            Thread.currentThread().interrupt();
-        }
+        boolean isApplied = waitForCommand(applied, sender::sendIfNeeded, () -> {});
         applied.cancel(false);
         if (!isApplied) {
             ArimadbException cause = createWaitFailure();
@@ -191,16 +200,51 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                             ErrorCode.OUTCOME_UNKNOWN, "the change may or may not be committed: " + cause.getMessage())
                     : cause;
         }
+        if (CommitConfirmation.isRequired(record)) {
+            confirmCommit();
+        }
+    }
+
+    private void confirmCommit() {
+        CommitConfirmation confirmation =
+                new CommitConfirmation(peers, node.getWitnesses(), this::getLocalState, arePeersLate);
+        if (!waitForCommand(confirmation.getResult(), confirmation::sendIfNeeded, confirmation::sendIfNeeded)) {
+            throw new ArimadbException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the change may or may not be committed: "
+                            + (Thread.currentThread().isInterrupted()
+                                            || closed
+                                            || node.findFailure().isPresent()
+                                    ? createWaitFailure().getMessage()
+                                    : "only a bare majority of coordinators has it, and fewer than %d workers saved its position within %d s"
+                                            .formatted(
+                                                    WorkerWitnesses.getConfirmationCount(getLocalState()),
+                                                    timeout.toSeconds())));
+        }
+    }
+
+    /** An interruption shortens the wait, during which {@code interruptedAttempt} replaces {@code attempt}. */
+    private boolean waitForCommand(Future<?> result, Runnable attempt, Runnable interruptedAttempt) {
+        boolean isDone = retryUntilDone(result, attempt, timeout);
+        if (!isDone && Thread.interrupted()) {
+            isDone = retryUntilDone(result, interruptedAttempt, INTERRUPTED_TIMEOUT);
+            Thread.currentThread().interrupt();
+        }
+        return isDone;
     }
 
     private CatalogState readLatestState() {
         Map<String, CatalogPosition> earlierReports = node.getRollbackGuard().getOpenReports();
         ReadIndexRequest request = new ReadIndexRequest(node, peers);
         if (retryUntilDone(request.getResult(), request::sendIfNeeded, timeout)) {
-            long readIndex = request.getResult().resultNow();
+            CoordinatorStatus leader = request.getResult().resultNow();
+            long readIndex = leader.getCommitIndex();
             CompletableFuture<CatalogState> applied = watchState(state -> state.getLogIndex() >= readIndex);
             if (retryUntilDone(applied, () -> {}, timeout)) {
                 node.getRollbackGuard().verifyRead(earlierReports, applied.resultNow());
+                if (leader.getCoordinatorId() != getCoordinatorId()) {
+                    node.getDivergenceGuard().recordPeerStatus(leader);
+                }
                 if (node.findFailure().isEmpty()) {
                     return applied.resultNow();
                 }
@@ -234,6 +278,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private void completeJoin() {
+        if (config.peers().size() == 1) {
+            // Ratis elects a single member without a vote, which a witness could have prevented.
+            var _ = node.getWitnesses().surveyWorkers(readLatestState());
+        }
         boolean isNewCluster = readLatestState().getClusterId().isEmpty();
         startSession();
         joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
@@ -303,6 +351,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                 .formatted(
                         config.peers().size(),
                         timeout.toSeconds(),
-                        node.findMissingCommit().map("; "::concat).orElse(""));
+                        node.findMissingCommit()
+                                .or(node::findWitnessShortage)
+                                .map("; "::concat)
+                                .orElse(""));
     }
 }

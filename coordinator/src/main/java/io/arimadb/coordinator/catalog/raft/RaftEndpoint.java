@@ -4,12 +4,16 @@ import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -23,9 +27,19 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     private final RaftNode node;
     private final DiskHistoryStore history;
     private final Admission admission;
+    private final SnapshotReceiver snapshotReceiver;
+    private final Function<CatalogPosition, CompletableFuture<?>> positionWatcher;
     private final MessageSerializer serializer = new MessageSerializer();
 
-    RaftEndpoint(RaftNode node, DiskHistoryStore history, Admission admission) {
+    /** {@code positionWatcher} returns a future of the local state that includes a position. */
+    RaftEndpoint(
+            RaftNode node,
+            DiskHistoryStore history,
+            Admission admission,
+            SnapshotReceiver snapshotReceiver,
+            Function<CatalogPosition, CompletableFuture<?>> positionWatcher) {
+        this.snapshotReceiver = snapshotReceiver;
+        this.positionWatcher = positionWatcher;
         this.node = node;
         this.history = history;
         this.admission = admission;
@@ -36,9 +50,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
         respondFromRatis(message, observer, content -> {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
             // A pre-vote changes nothing, so it need not wait for the disk.
-            return handleMessage(!request.getPreVote(), server -> {
+            return handleMessage(!request.getPreVote(), division -> {
                 admission.checkCandidate(request);
-                RequestVoteReplyProto reply = server.requestVote(request);
+                RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
                 node.syncVote(request);
                 return reply;
             });
@@ -52,9 +66,14 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             // A keepalive must overtake the slow append for which it is sent.
             boolean isKeepalive = request.equals(RaftTransport.toKeepalive(request))
                     && request.getLeaderTerm() == node.getDivision().getInfo().getCurrentTerm();
-            return handleMessage(!isKeepalive, server -> {
-                admission.checkLeader(request.getLeaderTerm());
-                return server.appendEntries(request);
+            return handleMessage(!isKeepalive, division -> {
+                long term = division.getInfo().getCurrentTerm();
+                // Ratis itself refuses an earlier term than its own, with a reply that makes that leader step down.
+                admission.checkLeader(Math.max(request.getLeaderTerm(), term));
+                if (request.getLeaderTerm() >= term) {
+                    node.getRollbackGuard().checkEntries(division, request.getEntriesList());
+                }
+                return division.getRaftServer().appendEntries(limitCommitIndex(request));
             });
         });
     }
@@ -63,13 +82,10 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void installSnapshot(RatisMessage message, StreamObserver<RatisMessage> observer) {
         respondFromRatis(message, observer, content -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
-            return handleMessage(true, server -> {
-                admission.checkLeader(request.getLeaderTerm());
-                MessageLite reply = server.installSnapshot(request);
-                if (request.getSnapshotChunk().getDone()) {
-                    node.syncSnapshot();
-                }
-                return reply;
+            return handleMessage(true, division -> {
+                admission.checkLeader(
+                        Math.max(request.getLeaderTerm(), division.getInfo().getCurrentTerm()));
+                return snapshotReceiver.receivePart(division, request);
             });
         });
     }
@@ -87,10 +103,29 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
         });
     }
 
+    @Override
+    public void waitForPosition(CatalogPosition position, StreamObserver<Acknowledgement> observer) {
+        CompletableFuture<?> watch = positionWatcher.apply(position);
+        ((ServerCallStreamObserver<Acknowledgement>) observer).setOnCancelHandler(() -> watch.cancel(false));
+        var _ = watch.thenRun(() -> RpcCalls.respond(observer, Acknowledgement::getDefaultInstance));
+    }
+
+    /** Ratis takes a missing previous entry for entry 0, and would commit that entry without having compared it. */
+    private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+        return request.hasPreviousLog()
+                ? request
+                : request.toBuilder()
+                        .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1))
+                        .build();
+    }
+
     private MessageLite handleMessage(
-            boolean changesState, CheckedFunction<RaftServer, MessageLite, IOException> handler) throws IOException {
-        RaftServer server = node.getDivision().getRaftServer();
-        return changesState ? serializer.handleExclusively(server, handler) : handler.apply(server);
+            boolean changesState, CheckedFunction<RaftServer.Division, MessageLite, IOException> handler)
+            throws IOException {
+        RaftServer.Division division = node.getDivision();
+        return changesState
+                ? serializer.handleExclusively(division.getRaftServer(), _ -> handler.apply(division))
+                : handler.apply(division);
     }
 
     private void respondFromRatis(

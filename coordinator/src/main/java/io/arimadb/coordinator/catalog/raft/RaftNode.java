@@ -1,9 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
-import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -19,9 +17,7 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
@@ -34,20 +30,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,8 +52,6 @@ final class RaftNode implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
     private static final SecureRandom NONCES = new SecureRandom();
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration TERM_SAVE_TIMEOUT = Duration.ofSeconds(10);
-    private static final int WRITE_PROBE_BYTES = 1 << 16;
 
     private final CoordinatorConfig config;
     private final PeerClient peers;
@@ -67,7 +59,9 @@ final class RaftNode implements AutoCloseable {
     private final RollbackGuard rollbackGuard;
     private final StallGuard stallGuard;
     private final Consumer<CatalogState> stateListener;
-    private final Runnable roleListener;
+    private final DivergenceGuard divergenceGuard;
+    private final WorkerWitnesses witnesses;
+    private final LocalRaftServer server;
     private final DiskHistoryStore history;
     private final Admission admission;
     private final RaftTransport transport;
@@ -76,10 +70,9 @@ final class RaftNode implements AutoCloseable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
     private final RpcServer rpcServer;
-    private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
     private @Nullable Closeable directoryLock;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
-    private volatile RaftServer.@Nullable Division division;
+    private volatile Optional<String> witnessShortage = Optional.empty();
 
     /** Binds the port, but does not touch the log before {@link #openLog}. */
     RaftNode(
@@ -87,12 +80,12 @@ final class RaftNode implements AutoCloseable {
             PeerClient peers,
             Catalog catalog,
             Consumer<CatalogState> stateListener,
-            Runnable roleListener)
+            Runnable roleListener,
+            Function<CatalogPosition, CompletableFuture<?>> positionWatcher)
             throws IOException {
         this.config = config;
         this.peers = peers;
         this.stateListener = stateListener;
-        this.roleListener = roleListener;
         int coordinatorCount = config.peers().size();
         Path directory = CatalogFiles.inDataDirectory(config.dataDirectory()).directory();
         MessageFile.createDirectories(directory);
@@ -101,10 +94,16 @@ final class RaftNode implements AutoCloseable {
         peers.setClusterId(history::getClusterId);
         rollbackGuard =
                 new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
-        admission = new Admission(history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry);
+        admission = new Admission(
+                history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry, this::surveyWitnesses);
         transport = new RaftTransport(config, peers, history, this);
+        divergenceGuard = new DivergenceGuard(coordinatorCount, catalog::getLocalState);
+        witnesses = new WorkerWitnesses(peers, catalog.getWitnessReports());
+        server = new LocalRaftServer(config, files, history, admission, transport, this::publishState, roleListener);
+        RaftEndpoint endpoint = new RaftEndpoint(
+                this, history, admission, new SnapshotReceiver(files, server, rollbackGuard), positionWatcher);
         stallGuard = new StallGuard(
-                files.directory(), coordinatorCount, () -> findDivision().map(RaftServer.Division::getRaftLog));
+                files.directory(), coordinatorCount, () -> server.findDivision().map(RaftServer.Division::getRaftLog));
         try {
             rpcServer = RpcServer.start(
                     config.bindHost(),
@@ -116,7 +115,7 @@ final class RaftNode implements AutoCloseable {
                                     config.peers().stream()
                                             .map(CoordinatorConfig.Peer::raftAddress)
                                             .toList())
-                            .interceptServices(List.of(new RaftEndpoint(this, history, admission))),
+                            .interceptServices(List.of(endpoint)),
                     handlerThreads);
         } catch (RuntimeException e) {
             stallGuard.close();
@@ -132,49 +131,60 @@ final class RaftNode implements AutoCloseable {
     void openLog() throws IOException {
         directoryLock = files.lockDirectory();
         recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
-        LogRecovery logRecovery = new LogRecovery(files, history, config);
-        LogSyncer syncer = logRecovery.prepareLog();
-        try {
-            startServer(syncer);
-        } catch (IOException | RuntimeException e) {
-            if (config.peers().size() == 1 || LogRecovery.isSetupFailure(e)) {
-                throw e;
-            }
-            checkWritable();
-            logRecovery.discardLog(e);
-            startServer(logRecovery.prepareLog());
-        }
-        admission.startSurvey();
-    }
-
-    /** Ratis refuses all writes after one has failed, such as on a full disk. That write may have left a torn entry. */
-    void restartIfFailed() throws IOException {
-        RaftServer.Division current = requireNonNull(division);
-        if (findDivision().isEmpty()
-                || ((RaftStateMachine) current.getStateMachine()).hasLogFailed()
-                || hasElectionFailed(current)) {
-            checkWritable();
-            LOGGER.warn("Restarting the catalog's Raft server after a failure");
-            current.getRaftServer().close();
-            LogSyncer syncer = new LogRecovery(files, history, config).prepareLog();
-            if (history.hasLostEntries(syncer.getSyncedIndex())) {
-                admission.startSurvey();
-            }
-            startServer(syncer);
-        }
+        server.start();
     }
 
     /** Throws the file system's error if the catalog's directory accepts no more data. */
     void checkWritable() throws IOException {
-        Files.write(
-                files.directory().resolve("write-probe"),
-                new byte[WRITE_PROBE_BYTES],
-                StandardOpenOption.CREATE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        files.checkWritable();
+    }
+
+    /** Returns the bound port, which the system chooses if the configured one is 0. */
+    int getPort() {
+        return rpcServer.getPort();
+    }
+
+    RaftTransport getTransport() {
+        return transport;
+    }
+
+    LocalRaftServer getServer() {
+        return server;
     }
 
     RaftServer.Division getDivision() {
-        return findDivision().orElseThrow(this::createStoppedFailure);
+        return server.getDivision();
+    }
+
+    WorkerWitnesses getWitnesses() {
+        return witnesses;
+    }
+
+    DivergenceGuard getDivergenceGuard() {
+        return divergenceGuard;
+    }
+
+    /** Describes why the last survey of the workers was incomplete, while that keeps this coordinator from voting. */
+    Optional<String> findWitnessShortage() {
+        return witnessShortage.filter(_ -> admission.getStage() == Admission.Stage.SURVEYING);
+    }
+
+    /** Ratis adopts a term only from a message, and would otherwise need one failed election for each term. */
+    void raiseTerm() throws IOException {
+        RaftServer.Division current = getDivision();
+        long minTerm = admission.getMinTerm();
+        if (current.getInfo().getCurrentTerm() < minTerm) {
+            var ownId = current.getId().toByteString();
+            var _ = current.getRaftServer()
+                    .requestVote(RequestVoteRequestProto.newBuilder()
+                            .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                    .setRequestorId(ownId)
+                                    .setReplyId(ownId)
+                                    .setRaftGroupId(
+                                            RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                            .setCandidateTerm(minTerm)
+                            .build());
+        }
     }
 
     String getClusterId() {
@@ -187,7 +197,7 @@ final class RaftNode implements AutoCloseable {
 
     /** Describes why this coordinator must refuse statements and cannot lead. */
     Optional<String> findFailure() {
-        return rollbackGuard.findRollback().or(stallGuard::findWithdrawal);
+        return divergenceGuard.findDivergence().or(rollbackGuard::findRollback).or(stallGuard::findWithdrawal);
     }
 
     Optional<String> findStall() {
@@ -195,13 +205,13 @@ final class RaftNode implements AutoCloseable {
     }
 
     Optional<String> findMissingCommit() {
-        return findDivision().flatMap(current -> rollbackGuard.findMissingCommit(getLastEntry(current)));
+        return server.findDivision().flatMap(current -> rollbackGuard.findMissingCommit(server.getLastEntry(current)));
     }
 
     /** Throws if this coordinator must neither send nor accept Raft messages. */
     void checkNotWithdrawn() {
-        stallGuard.findWithdrawal().ifPresent(stall -> {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, stall);
+        findWithdrawal().ifPresent(reason -> {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, reason);
         });
     }
 
@@ -220,12 +230,6 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    /** Ratis acknowledges a snapshot without syncing it. */
-    void syncSnapshot() throws IOException {
-        MessageFile.syncEntries(files.getSnapshotDirectory());
-        MessageFile.syncPath(files.getGroupDirectory());
-    }
-
     long getFullyReplicatedIndex() {
         return Collections.min(history.getHistory().getCommitIndexesList());
     }
@@ -236,10 +240,11 @@ final class RaftNode implements AutoCloseable {
 
     CoordinatorStatus getStatus() {
         CoordinatorStatus.Builder status = getStatusForRead().toBuilder();
-        TermIndex lastEntry = getLastEntry(getDivision());
+        TermIndex lastEntry = server.getLastEntry(getDivision());
         recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
                 .ifPresent(status::setRecovery);
-        return status.setLastEntryTerm(lastEntry.getTerm())
+        return status.setLostEntries(history.hasLostEntries())
+                .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
                 .build();
     }
@@ -256,7 +261,10 @@ final class RaftNode implements AutoCloseable {
         long epoch = getLeaderEpoch();
         long commitIndex = current.getRaftLog().getLastCommittedIndex();
         long term = current.getInfo().getCurrentTerm();
+        DivergenceGuard.Fingerprint fingerprint = divergenceGuard.getFingerprint();
         return CoordinatorStatus.newBuilder()
+                .setIncarnation(fingerprint.incarnation())
+                .setLineageHash(fingerprint.lineageHash())
                 .setCoordinatorId(config.coordinatorId())
                 .setTerm(term)
                 .setLeader(epoch != 0 && epoch == term)
@@ -270,18 +278,16 @@ final class RaftNode implements AutoCloseable {
 
     /** Returns the term that this coordinator leads, once it has applied all earlier terms, and otherwise 0. */
     long getLeaderEpoch() {
-        RaftServer.Division current = division;
-        if (current == null || stallGuard.findWithdrawal().isPresent()) {
+        DivisionInfo info = server.findInfo().orElse(null);
+        if (info == null || findWithdrawal().isPresent()) {
             return 0;
         }
-        DivisionInfo info = current.getInfo();
         long term = info.getCurrentTerm();
         return info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term ? term : 0;
     }
 
     OptionalInt getLeaderId() {
-        RaftServer.Division current = division;
-        RaftPeerId leaderId = current == null ? null : current.getInfo().getLeaderId();
+        RaftPeerId leaderId = server.findInfo().map(DivisionInfo::getLeaderId).orElse(null);
         return leaderId == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(leaderId.toString()));
     }
 
@@ -290,6 +296,7 @@ final class RaftNode implements AutoCloseable {
         history.checkClusterId(peer.getHistory().getClusterId());
         rollbackGuard.mergeReports(peer);
         stallGuard.recordPeerStatus(peer);
+        divergenceGuard.recordPeerStatus(peer);
         if (history.mergeHistory(peer.getHistory())) {
             saveHistory();
         }
@@ -302,14 +309,17 @@ final class RaftNode implements AutoCloseable {
     Future<Acknowledgement> sendRecord(int leaderId, CatalogRecord record) {
         return leaderId == config.coordinatorId()
                 ? appendLocally(record)
-                : peers.createStub(leaderId, FORWARDING_TIMEOUT).appendRecord(record);
+                : peers.createStub(
+                                leaderId,
+                                FORWARDING_TIMEOUT.plus(RaftSettings.getTransferTime(record.getSerializedSize())))
+                        .appendRecord(record);
     }
 
     Future<Acknowledgement> appendLocally(CatalogRecord record) {
         byte[] content = record.toBuilder().setNonce(createNonce()).build().toByteArray();
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
-                .setServerId(toPeerId(config.coordinatorId()))
+                .setServerId(LocalRaftServer.toPeerId(config.coordinatorId()))
                 .setGroupId(GROUP_ID)
                 .setCallId(lastCallId.incrementAndGet())
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(content)))
@@ -331,55 +341,28 @@ final class RaftNode implements AutoCloseable {
         handlerThreads.shutdown();
         stallGuard.close();
         try (var _ = directoryLock) {
-            if (division != null) {
-                division.getRaftServer().close();
-                saveHistory();
-            }
+            server.close();
         } catch (IOException e) {
             LOGGER.warn("Cannot close the catalog's Raft server", e);
         }
     }
 
-    /** After a failed write, Ratis closes the log and leaves the server alive. */
-    private Optional<RaftServer.Division> findDivision() {
-        return Optional.ofNullable(division)
-                .filter(current ->
-                        current.getInfo().isAlive() && current.getRaftLog().isOpened());
+    private Optional<String> findWithdrawal() {
+        return divergenceGuard.isOutvoted() ? divergenceGuard.findDivergence() : stallGuard.findWithdrawal();
     }
 
-    private void startServer(LogSyncer syncer) throws IOException {
-        List<RaftPeer> members = IntStream.range(0, config.peers().size())
-                .mapToObj(id -> RaftPeer.newBuilder().setId(toPeerId(id)).build())
-                .toList();
-        RaftServer server = RaftServer.newBuilder()
-                .setServerId(toPeerId(config.coordinatorId()))
-                .setGroup(RaftGroup.valueOf(GROUP_ID, members))
-                .setProperties(RaftSettings.createProperties(files.getRaftDirectory()))
-                .setParameters(transport.createParameters())
-                .setStateMachine(new RaftStateMachine(files, syncer, this::publishState, roleListener))
-                .setOption(RaftStorage.StartupOption.RECOVER)
-                .build();
-        try {
-            server.start();
-            division = server.getDivision(GROUP_ID);
-        } catch (IOException | RuntimeException e) {
-            server.close();
-            throw e;
-        }
-    }
-
-    /** A candidate that cannot save its new term ends its election, and Ratis never starts another. */
-    private boolean hasElectionFailed(RaftServer.Division current) throws IOException {
-        DivisionInfo info = current.getInfo();
-        if (!info.isCandidate()
-                || info.getCurrentTerm()
-                        <= current.getRaftStorage()
-                                .getMetadataFile()
-                                .getMetadata()
-                                .getTerm()) {
-            unsavedTermAge.reset().start();
-        }
-        return unsavedTermAge.elapsed().compareTo(TERM_SAVE_TIMEOUT) > 0;
+    /** The log is not applied before there is a leader, so its workers come from a preview. */
+    private boolean surveyWitnesses() throws IOException {
+        RaftServer.Division current = getDivision();
+        CatalogState state = LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog());
+        int requiredCount = WorkerWitnesses.getSurveyCount(state);
+        int answerCount = witnesses.surveyWorkers(state);
+        witnessShortage = answerCount >= requiredCount
+                ? Optional.empty()
+                : Optional.of(
+                        "a restart without all coordinators needs answers from %d workers, but has %d; start the missing coordinators or workers, or run 'arimadb recover'"
+                                .formatted(requiredCount, answerCount));
+        return witnessShortage.isEmpty();
     }
 
     private void publishState(CatalogState state) {
@@ -395,28 +378,5 @@ final class RaftNode implements AutoCloseable {
                     "cannot append to the catalog log: " + (reply == null ? failure : reply.getException()));
         }
         return Acknowledgement.getDefaultInstance();
-    }
-
-    private ArimadbException createStoppedFailure() {
-        return new ArimadbException(
-                ErrorCode.UNAVAILABLE,
-                "the catalog of coordinator %d is not running".formatted(config.coordinatorId()));
-    }
-
-    private TermIndex getLastEntry(RaftServer.Division current) {
-        SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
-        TermIndex snapshotEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
-        TermIndex logEntry;
-        try {
-            logEntry = current.getRaftLog().getLastEntryTermIndex();
-        } catch (IllegalStateException _) {
-            // The log was closed after the caller found it open.
-            throw createStoppedFailure();
-        }
-        return logEntry == null || logEntry.getIndex() < snapshotEntry.getIndex() ? snapshotEntry : logEntry;
-    }
-
-    private static RaftPeerId toPeerId(int coordinatorId) {
-        return RaftPeerId.valueOf(Integer.toString(coordinatorId));
     }
 }

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.Catalog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis configuration. */
 final class RaftSettings {
-    static final int MAX_RECORD_BYTES = 4_000_000;
+    static final int MAX_RECORD_BYTES = Catalog.MAX_RECORD_BYTES;
     /** Fault tests lower this and {@link #SEGMENT_BYTES}, so that short runs write, purge and install snapshots. */
     static final int SNAPSHOT_INTERVAL_ENTRIES = Integer.getInteger("arimadb.snapshotIntervalEntries", 10_000);
 
@@ -21,26 +22,36 @@ final class RaftSettings {
 
     static final SizeInBytes SEGMENT_BYTES =
             SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
-    static final Duration MIN_ELECTION_TIMEOUT = Duration.ofMillis(600);
+    /** A test that must see no election raises this. {@link ElectionTimeout} extends it for slow disks. */
+    static final Duration MAX_ELECTION_TIMEOUT =
+            Duration.ofMillis(Integer.getInteger("arimadb.electionTimeoutMillis", 1000));
+
+    static final Duration MIN_ELECTION_TIMEOUT =
+            MAX_ELECTION_TIMEOUT.multipliedBy(3).dividedBy(5);
     static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
+    /** The slowest link over which a large request still arrives in time. */
+    private static final long MIN_BYTES_PER_SECOND = 64 << 10;
 
     private RaftSettings() {}
 
-    static RaftProperties createProperties(Path storageDirectory) {
+    static Duration getTransferTime(int byteCount) {
+        return Duration.ofMillis(byteCount * 1000L / MIN_BYTES_PER_SECOND);
+    }
+
+    static RaftProperties createProperties(Path storageDirectory, Duration maxElectionTimeout) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
-        configureElections(properties);
+        configureElections(properties, maxElectionTimeout);
         configureLog(properties);
         return properties;
     }
 
-    private static void configureElections(RaftProperties properties) {
+    private static void configureElections(RaftProperties properties, Duration maxTimeout) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(MAX_ELECTION_TIMEOUT));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(maxTimeout));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(Duration.ofMillis(50)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(Duration.ofMillis(200)));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, toTimeDuration(Duration.ofMillis(100)));
@@ -52,9 +63,8 @@ final class RaftSettings {
     }
 
     private static void configureLog(RaftProperties properties) {
-        // LogRecovery has already accounted for the entries that this policy cuts off.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(
-                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // LogRecovery has cut off any damage. The other policy deletes a segment that it fails to open.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
         // Makes Ratis wait for LogSyncer after its own fsync, and not before it.
         RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
         // Logging the commit index doubles the fsyncs, and a restarted node waits for a leader anyway.

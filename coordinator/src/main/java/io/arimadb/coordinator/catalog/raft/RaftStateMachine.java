@@ -15,11 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -35,11 +36,13 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds committed entries to {@link CatalogStateMachine}, and writes and loads its snapshots. */
 final class RaftStateMachine extends BaseStateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftStateMachine.class);
     private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(10);
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
@@ -47,12 +50,22 @@ final class RaftStateMachine extends BaseStateMachine {
     private final LogSyncer syncer;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
-    private volatile CatalogState state = CatalogState.EMPTY;
     private volatile boolean hasLogFailed;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
-    private @Nullable Future<SingleFileSnapshotInfo> pendingSnapshot;
+    private @Nullable Future<PendingSnapshot> pendingSnapshot;
+    private volatile AppliedState applied = new AppliedState(CatalogState.EMPTY, TermIndex.INITIAL_VALUE);
     /** The size of the entries that were applied since this process last wrote a snapshot. */
     private final AtomicLong appliedBytes = new AtomicLong();
+
+    private record AppliedState(CatalogState state, TermIndex lastEntry) {}
+
+    private record PendingSnapshot(SnapshotFiles.WrittenSnapshot written, TermIndex lastEntry) {}
+
+    /** The kinds of file that a leader has failed to send to a follower. */
+    enum SuspectFile {
+        SEGMENT,
+        SNAPSHOT
+    }
 
     RaftStateMachine(
             CatalogFiles files, LogSyncer syncer, Consumer<CatalogState> stateListener, Runnable roleListener) {
@@ -60,6 +73,10 @@ final class RaftStateMachine extends BaseStateMachine {
         this.syncer = syncer;
         this.stateListener = stateListener;
         this.roleListener = roleListener;
+    }
+
+    static CatalogState applyEntry(CatalogState state, LogEntryProto entry) {
+        return CatalogStateMachine.applyRecord(state, parseRecord(entry), entry.getTerm(), entry.getIndex());
     }
 
     /** Ratis's own entries give the empty record. */
@@ -81,20 +98,30 @@ final class RaftStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
-        reinitialize();
-    }
-
-    @Override
-    public void reinitialize() throws IOException {
-        syncer.cancelTruncation();
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
-    /** Ratis pauses the state machine while it replaces the snapshot directory with the leader's snapshot. */
-    @Override
-    public synchronized void pause() {
-        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
-            getLifeCycle().transition(LifeCycle.State.PAUSED);
+    /** Returns the state after all entries of {@code log}, committed or not. */
+    CatalogState previewLog(RaftLog log) throws IOException {
+        CatalogState state = applied.state;
+        for (LogEntryProto entry; (entry = log.get(state.getLogIndex() + 1)) != null; ) {
+            state = applyEntry(state, entry);
+        }
+        return state;
+    }
+
+    /** Replaces a leader's unreadable files with a snapshot of the state in memory, which its followers then receive. */
+    synchronized void replaceUnreadableFiles(RaftLog log, Set<SuspectFile> suspectFiles) throws IOException {
+        SingleFileSnapshotInfo latest = latestSnapshot;
+        AppliedState current = applied;
+        boolean hasUnreadableSegment = suspectFiles.contains(SuspectFile.SEGMENT)
+                && current.lastEntry.getIndex() > (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+        if (hasUnreadableSegment || (latest != null && isUnreadable(latest.getFile(), suspectFiles))) {
+            LOGGER.warn(
+                    "A file of the catalog cannot be read; writing a snapshot of log index {}",
+                    current.lastEntry.getIndex());
+            publishSnapshot(new PendingSnapshot(SnapshotFiles.writeSnapshot(files, current.state), current.lastEntry));
+            var _ = log.purge(current.lastEntry.getIndex());
         }
     }
 
@@ -133,21 +160,27 @@ final class RaftStateMachine extends BaseStateMachine {
             if (!isSnapshotDue()) {
                 return RaftLog.INVALID_LOG_INDEX;
             }
-            CatalogState snapshotState = state;
-            TermIndex position = getLastAppliedTermIndex();
+            AppliedState current = applied;
             pendingSnapshot = Futures.submit(
-                    () -> writeSnapshot(snapshotState, position),
+                    () -> writeSnapshot(current),
                     task -> Thread.ofPlatform()
                             .daemon()
                             .name("catalog-snapshot")
                             .start(task));
         }
-        Future<SingleFileSnapshotInfo> snapshot = pendingSnapshot;
+        Future<PendingSnapshot> snapshot = pendingSnapshot;
         if (!snapshot.isDone()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         pendingSnapshot = null;
-        return publishSnapshot(requireNonNull(Futures.getChecked(snapshot, IOException.class)));
+        PendingSnapshot finished = requireNonNull(Futures.getChecked(snapshot, IOException.class));
+        SingleFileSnapshotInfo latest = latestSnapshot;
+        if (latest != null && latest.getIndex() >= finished.lastEntry.getIndex()) {
+            Files.delete(finished.written.file());
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        publishSnapshot(finished);
+        return finished.lastEntry.getIndex();
     }
 
     @Override
@@ -177,7 +210,8 @@ final class RaftStateMachine extends BaseStateMachine {
     /** The limit on the log's bytes grows with the snapshot, so that a large catalog is not rewritten more often. */
     private boolean isSnapshotDue() {
         SingleFileSnapshotInfo latest = latestSnapshot;
-        long entryCount = state.getLogIndex() - (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+        long entryCount =
+                applied.state.getLogIndex() - (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
         long byteCount = appliedBytes.get();
         return entryCount >= RaftSettings.SNAPSHOT_INTERVAL_ENTRIES
                 || (byteCount >= RaftSettings.SNAPSHOT_INTERVAL_BYTES
@@ -187,49 +221,46 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     private void applyRecord(CatalogRecord record, long term, long index) {
-        setState(CatalogStateMachine.applyRecord(state, record, term, index), TermIndex.valueOf(term, index));
+        setState(CatalogStateMachine.applyRecord(applied.state, record, term, index), TermIndex.valueOf(term, index));
     }
 
-    private void loadSnapshot() throws IOException {
-        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
-        latestSnapshot = snapshot;
-        if (snapshot != null) {
-            setState(
-                    CatalogCodec.decodeState(
-                            SnapshotFiles.FORMAT.readMessage(snapshot.getFile().getPath())),
-                    snapshot.getTermIndex());
+    /** Ratis's own search takes a failure to list the directory for the absence of a snapshot. */
+    void loadSnapshot() throws IOException {
+        List<Path> snapshots = SnapshotFiles.listSnapshots(files);
+        if (!snapshots.isEmpty()) {
+            Path file = snapshots.getFirst();
+            TermIndex lastEntry = SnapshotFiles.getLastEntry(file);
+            latestSnapshot =
+                    new SingleFileSnapshotInfo(new FileInfo(file, SnapshotFiles.repairDigest(file)), lastEntry);
+            setState(CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(file)), lastEntry);
         }
     }
 
     private void setState(CatalogState newState, TermIndex position) {
-        state = newState;
+        applied = new AppliedState(newState, position);
         setLastAppliedTermIndex(position);
         stateListener.accept(newState);
     }
 
-    private SingleFileSnapshotInfo writeSnapshot(CatalogState snapshotState, TermIndex position) throws IOException {
+    /** Ratis fails to send a missing or shortened snapshot before {@link RaftTransport} can notice. */
+    private static boolean isUnreadable(FileInfo snapshot, Set<SuspectFile> suspectFiles) throws IOException {
+        return snapshot.getPath().toFile().length() != snapshot.getFileSize()
+                || (suspectFiles.contains(SuspectFile.SNAPSHOT)
+                        && SnapshotFiles.FORMAT.findMessage(snapshot.getPath()).isEmpty());
+    }
+
+    private PendingSnapshot writeSnapshot(AppliedState source) throws IOException {
         try {
-            return new SingleFileSnapshotInfo(
-                    new FileInfo(files.getTemporarySnapshotFile(), SnapshotFiles.writeSnapshot(files, snapshotState)),
-                    position);
+            return new PendingSnapshot(SnapshotFiles.writeSnapshot(files, source.state), source.lastEntry);
         } catch (IOException e) {
-            Files.deleteIfExists(files.getTemporarySnapshotFile());
             Blocking.sleep(SNAPSHOT_RETRY_DELAY);
             throw e;
         }
     }
 
-    private long publishSnapshot(SingleFileSnapshotInfo written) throws IOException {
-        SingleFileSnapshotInfo latest = latestSnapshot;
-        boolean isSuperseded = getLifeCycleState() != LifeCycle.State.RUNNING
-                || (latest != null && latest.getIndex() >= written.getIndex());
-        if (isSuperseded) {
-            return RaftLog.INVALID_LOG_INDEX;
-        }
-        MD5Hash digest = written.getFile().getFileDigest();
-        Path file = SnapshotFiles.publishSnapshot(files, written.getTermIndex(), digest);
-        latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file, digest), written.getTermIndex());
+    private void publishSnapshot(PendingSnapshot snapshot) throws IOException {
+        Path file = SnapshotFiles.publishSnapshot(files, snapshot.lastEntry, snapshot.written);
+        latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file, snapshot.written.digest()), snapshot.lastEntry);
         appliedBytes.set(0);
-        return written.getIndex();
     }
 }

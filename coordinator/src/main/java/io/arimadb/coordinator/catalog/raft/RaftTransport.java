@@ -2,11 +2,14 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.raft.RaftStateMachine.SuspectFile;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
@@ -15,6 +18,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -52,6 +56,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final DiskHistoryStore history;
     private final RaftNode node;
     private final Map<RaftPeerId, FollowerLink> links = new ConcurrentHashMap<>();
+    private final ElectionTimeout electionTimeout = new ElectionTimeout(System::nanoTime);
+    private final AtomicLongMap<Integer> attemptCounts = AtomicLongMap.create();
+    private final Set<SuspectFile> suspectFiles = ConcurrentHashMap.newKeySet();
 
     /** Ratis instantiates this class by name, and takes the transport from the server's parameters. */
     public static final class Type implements RpcType {
@@ -79,6 +86,22 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return parameters;
     }
 
+    /** Returns how many messages Ratis has tried to send to a coordinator, including those that were held back. */
+    long getAttemptCount(int recipientId) {
+        return attemptCounts.get(recipientId);
+    }
+
+    ElectionTimeout getElectionTimeout() {
+        return electionTimeout;
+    }
+
+    /** Returns the kinds of file that could not be sent since the last call. */
+    Set<SuspectFile> takeSuspectFiles() {
+        Set<SuspectFile> taken = Set.copyOf(suspectFiles);
+        suspectFiles.removeAll(taken);
+        return taken;
+    }
+
     /** Returns a request that only resets the follower's election timer. */
     static AppendEntriesRequestProto toKeepalive(AppendEntriesRequestProto request) {
         return request.toBuilder()
@@ -95,12 +118,18 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        checkPermission(() -> node.getAdmission().checkCandidate(request));
+        checkPermission(request.getServerRequest(), () -> node.getAdmission().checkCandidate(request));
+        Stopwatch delay = Stopwatch.createStarted();
+        ListenableFuture<RatisMessage> reply =
+                createStub(request.getServerRequest(), request).requestVote(wrapRequest(request));
+        if (!request.getPreVote()) {
+            runOnSuccess(reply, () -> electionTimeout.recordVote(delay.elapsed()));
+        }
+        // The candidate's own vote must be durable only before it counts the others.
         node.syncVote(request);
         // Ratis would ignore the vote of an empty log, which Admission allows only for a new or recovered catalog.
         return RequestVoteReplyProto.newBuilder()
-                .mergeFrom(waitForReply(
-                        createStub(request.getServerRequest()).requestVote(wrapRequest(request)), () -> {}))
+                .mergeFrom(waitForReply(reply, () -> {}))
                 .clearLastEntry()
                 .build();
     }
@@ -121,8 +150,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         try {
             checkFollower(request.getServerRequest());
             return InstallSnapshotReplyProto.parseFrom(waitForReply(
-                    createStub(request.getServerRequest()).installSnapshot(wrapRequest(request)), () -> {}));
+                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)), () -> {}));
         } catch (IOException e) {
+            if (request.getSnapshotChunk().getDone()) {
+                suspectFiles.add(SuspectFile.SNAPSHOT);
+            }
             // Ratis retries a snapshot without any delay.
             Uninterruptibles.sleepUninterruptibly(RaftSettings.HEARTBEAT_INTERVAL);
             throw e;
@@ -138,7 +170,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
-        links.put(follower.getId(), new FollowerLink(appender));
+        FollowerLink link = new FollowerLink(appender);
+        FollowerLink previous = links.put(follower.getId(), link);
+        if (previous != null && previous.getTerm() == link.getTerm()) {
+            // This is the only sign of an entry that cannot be loaded: Ratis replaces the appender, without end.
+            suspectFiles.add(SuspectFile.SEGMENT);
+        }
         return appender;
     }
 
@@ -170,11 +207,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     public void close() {}
 
     private void checkFollower(RaftRpcRequestProto header) throws IOException {
-        checkPermission(() -> node.checkFollower(getRecipientId(header)));
+        checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
     }
 
     /** Ratis retries a message after an {@code IOException}. */
-    private void checkPermission(Runnable check) throws IOException {
+    private void checkPermission(RaftRpcRequestProto header, Runnable check) throws IOException {
+        attemptCounts.incrementAndGet(getRecipientId(header));
         try {
             node.checkNotWithdrawn();
             check.run();
@@ -188,23 +226,28 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request) {
-        return createStub(request.getServerRequest()).appendEntries(wrapRequest(request));
+        return createStub(request.getServerRequest(), request).appendEntries(wrapRequest(request));
     }
 
     /** Ratis sends one request at a time, so a slow fsync on the followers would otherwise look like a lost majority. */
     private void sendKeepalive(AppendEntriesRequestProto pending, FollowerLink link) {
-        ListenableFuture<RatisMessage> reply = sendEntries(toKeepalive(pending));
+        runOnSuccess(sendEntries(toKeepalive(pending)), link::recordKeepalive);
+    }
+
+    private static void runOnSuccess(ListenableFuture<?> reply, Runnable action) {
         reply.addListener(
                 () -> {
                     if (reply.state() == Future.State.SUCCESS) {
-                        link.recordKeepalive();
+                        action.run();
                     }
                 },
                 MoreExecutors.directExecutor());
     }
 
-    private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header) {
-        return peers.createStub(getRecipientId(header), RaftSettings.REQUEST_TIMEOUT);
+    private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header, MessageLite request) {
+        return peers.createStub(
+                getRecipientId(header),
+                RaftSettings.REQUEST_TIMEOUT.plus(RaftSettings.getTransferTime(request.getSerializedSize())));
     }
 
     private RatisMessage wrapRequest(MessageLite request) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -11,7 +12,7 @@ final class ReadIndexRequest {
 
     private final RaftNode node;
     private final PeerClient peers;
-    private final CompletableFuture<Long> result = new CompletableFuture<>();
+    private final CompletableFuture<CoordinatorStatus> result = new CompletableFuture<>();
     private Future<?> attempt = CompletableFuture.completedFuture(null);
     private long attemptStartNanos;
 
@@ -27,7 +28,8 @@ final class ReadIndexRequest {
         }
     }
 
-    Future<Long> getResult() {
+    /** Returns the status of the leader, whose commit index is the one to wait for. */
+    Future<CoordinatorStatus> getResult() {
         return result;
     }
 }

@@ -1,15 +1,21 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.collect.Maps;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -88,6 +94,48 @@ final class RollbackGuard {
         return position != null
                 && position.getIncarnation()
                         != localState.get().getLineage().position().getIncarnation();
+    }
+
+    /** Throws if the leader's {@code entries} would replace a commit that this coordinator has seen. */
+    void checkEntries(RaftServer.Division division, List<LogEntryProto> entries) {
+        long committedIndex = history.getPosition().getLogIndex();
+        for (LogEntryProto entry : entries) {
+            TermIndex local =
+                    entry.getIndex() <= committedIndex ? division.getRaftLog().getTermIndex(entry.getIndex()) : null;
+            if (local != null && local.getTerm() != entry.getTerm()) {
+                checkTruncation(division, entry.getIndex());
+            }
+        }
+    }
+
+    /** Throws if the entries from {@code firstIndex} on include a commit that this coordinator has seen. */
+    void checkTruncation(RaftServer.Division division, long firstIndex) {
+        CatalogPosition position = history.getPosition();
+        if (firstIndex <= position.getLogIndex()) {
+            checkNotHeld(division, position);
+        }
+    }
+
+    /** Throws if a snapshot of {@code lineage} would replace a commit that it neither includes nor has recovered from. */
+    void checkSnapshot(RaftServer.Division division, TermIndex lastEntry, Lineage lineage) {
+        CatalogPosition position = history.getPosition();
+        if (lastEntry.getIndex() >= position.getLogIndex() && !lineage.accountsFor(position)) {
+            checkNotHeld(division, position);
+        }
+    }
+
+    private void checkNotHeld(RaftServer.Division division, CatalogPosition position) {
+        if (position.getIncarnation() != 0
+                && (division.getRaftLog().contains(toEntry(position))
+                        || localState
+                                .get()
+                                .getLineage()
+                                .includesRecord(position.getIncarnation(), position.getLogIndex()))) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "coordinator %d keeps the commit at %s, which the leader lacks"
+                            .formatted(coordinatorId, CatalogPositions.describePosition(position)));
+        }
     }
 
     static TermIndex toEntry(CatalogPosition position) {

@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,13 @@ import org.apache.ratis.util.MD5FileUtil;
 final class SnapshotFiles {
     static final MessageFile<StoredCatalog> FORMAT =
             new MessageFile<>(0x41524353, CatalogStateMachine.FORMAT_VERSION, StoredCatalog.parser());
+
+    /** A snapshot that is durable under a temporary name. */
+    record WrittenSnapshot(Path file, MD5Hash digest) {
+        static WrittenSnapshot of(Path file) throws IOException {
+            return new WrittenSnapshot(file, MD5FileUtil.computeMd5ForFile(file.toFile()));
+        }
+    }
 
     private SnapshotFiles() {}
 
@@ -40,29 +48,36 @@ final class SnapshotFiles {
         return MD5FileUtil.getDigestFileForFile(snapshot.toFile()).toPath();
     }
 
-    /** With a damaged digest, Ratis would ignore an intact snapshot or fail to send it. */
-    static void repairDigest(Path snapshot) throws IOException {
+    /** Rewrites a damaged digest file, and returns the digest. */
+    @CanIgnoreReturnValue
+    static MD5Hash repairDigest(Path snapshot) throws IOException {
         MD5Hash digest = MD5FileUtil.computeMd5ForFile(snapshot.toFile());
         try {
             MD5FileUtil.verifySavedMD5(snapshot.toFile(), digest);
         } catch (IOException | RuntimeException _) {
             MD5FileUtil.saveMD5File(snapshot.toFile(), digest);
         }
+        return digest;
     }
 
-    /** Writes the temporary snapshot file, and returns its digest. */
-    static MD5Hash writeSnapshot(CatalogFiles files, CatalogState state) throws IOException {
-        FORMAT.writeMessage(files.getTemporarySnapshotFile(), CatalogCodec.encodeState(state));
-        return MD5FileUtil.computeMd5ForFile(files.getTemporarySnapshotFile().toFile());
+    static WrittenSnapshot writeSnapshot(CatalogFiles files, CatalogState state) throws IOException {
+        Path file = files.createTemporarySnapshotPath();
+        try {
+            FORMAT.writeMessage(file, CatalogCodec.encodeState(state));
+            return WrittenSnapshot.of(file);
+        } catch (IOException e) {
+            Files.deleteIfExists(file);
+            throw e;
+        }
     }
 
-    /** Makes the temporary snapshot file the latest snapshot, and returns its new path. */
+    /** Makes {@code written} the latest snapshot, and returns its new path. */
     @CanIgnoreReturnValue
-    static Path publishSnapshot(CatalogFiles files, TermIndex lastEntry, MD5Hash digest) throws IOException {
+    static Path publishSnapshot(CatalogFiles files, TermIndex lastEntry, WrittenSnapshot written) throws IOException {
         Path file = files.getSnapshotDirectory()
                 .resolve(SimpleStateMachineStorage.getSnapshotFileName(lastEntry.getTerm(), lastEntry.getIndex()));
-        MD5FileUtil.saveMD5File(file.toFile(), digest);
-        MessageFile.publishFile(files.getTemporarySnapshotFile(), file);
+        MD5FileUtil.saveMD5File(file.toFile(), written.digest);
+        MessageFile.publishFile(written.file, file);
         return file;
     }
 }

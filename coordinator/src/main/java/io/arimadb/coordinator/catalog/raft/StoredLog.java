@@ -2,21 +2,17 @@ package io.arimadb.coordinator.catalog.raft;
 
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.rpc.MessageFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +24,7 @@ final class StoredLog {
     private final CatalogFiles files;
     private final List<LogEntryProto> entries = new ArrayList<>();
     /** The segments that adjoin each other and the snapshot. */
-    private final List<Segment> usableSegments = new ArrayList<>();
+    private final List<SegmentFile> usableSegments = new ArrayList<>();
 
     private @Nullable Path snapshotFile;
     private TermIndex snapshotEntry = TermIndex.INITIAL_VALUE;
@@ -37,7 +33,8 @@ final class StoredLog {
     /** Changes no file. */
     StoredLog(CatalogFiles files) throws IOException {
         this.files = files;
-        for (Path file : SnapshotFiles.listSnapshots(files)) {
+        List<Path> snapshots = SnapshotFiles.listSnapshots(files);
+        for (Path file : snapshots) {
             if (SnapshotFiles.FORMAT.findMessage(file).isPresent()) {
                 snapshotFile = file;
                 snapshotEntry = SnapshotFiles.getLastEntry(file);
@@ -45,10 +42,23 @@ final class StoredLog {
             }
             isDamaged = true;
         }
-        for (LogSegmentPath segment : listSegments()) {
-            addSegment(segment);
+        for (SegmentFile.Name name : listSegments()) {
+            SegmentFile segment = new SegmentFile(name);
+            if (segment.isDamaged()) {
+                LOGGER.warn(
+                        "Log segment {} is damaged after {} entries",
+                        name.file(),
+                        segment.getEntries().size());
+                isDamaged = true;
+            }
+            // Up to 0.4.0, such entries survived the installation of a snapshot. A segment has entries of one term.
+            if (snapshots.stream().map(SnapshotFiles::getLastEntry).anyMatch(segment::contradicts)) {
+                LOGGER.warn("Ignoring log segment {}, whose entries were never committed", name.file());
+            } else if (!segment.getEntries().isEmpty()) {
+                addSegment(segment);
+            }
         }
-        if (!usableSegments.isEmpty() && usableSegments.getLast().lastIndex < snapshotEntry.getIndex()) {
+        if (!usableSegments.isEmpty() && usableSegments.getLast().getLastIndex() < snapshotEntry.getIndex()) {
             usableSegments.clear();
         }
     }
@@ -72,86 +82,50 @@ final class StoredLog {
             if (entry.getIndex() > commitIndex) {
                 states.add(state);
             }
-            state = CatalogStateMachine.applyRecord(
-                    state, RaftStateMachine.parseRecord(entry), entry.getTerm(), entry.getIndex());
+            state = RaftStateMachine.applyEntry(state, entry);
         }
         states.add(state);
         return states;
     }
 
-    /** Leaves only the readable prefix. Ratis cuts the last segment at its damage when it opens the log. */
-    void deleteUnusableFiles() throws IOException {
-        Set<Path> unusableFiles = new HashSet<>(CatalogFiles.listFiles(files.getSnapshotDirectory()));
-        listSegments().forEach(segment -> unusableFiles.add(segment.getPath()));
-        usableSegments.forEach(segment -> unusableFiles.remove(segment.file));
+    /** Leaves only the readable prefix, in which the entries after {@code syncedIndex} are written again. */
+    void repairFiles(long syncedIndex) throws IOException {
+        Set<Path> unusableFiles = new LinkedHashSet<>(CatalogFiles.listFiles(files.getSnapshotDirectory()));
+        listSegments().reversed().forEach(segment -> unusableFiles.add(segment.file()));
+        usableSegments.forEach(segment -> unusableFiles.remove(segment.getFile()));
         if (snapshotFile != null) {
             unusableFiles.removeAll(List.of(snapshotFile, SnapshotFiles.getDigestFile(snapshotFile)));
+            // Its writer may have been killed between the rename and this sync.
+            MessageFile.syncPath(files.getSnapshotDirectory());
         }
         for (Path file : unusableFiles) {
             Files.delete(file);
         }
-        for (Segment segment : usableSegments) {
-            segment.correctName();
-        }
-        if (snapshotFile != null) {
-            SnapshotFiles.repairDigest(snapshotFile);
+        for (SegmentFile segment : usableSegments) {
+            segment.repairFile(syncedIndex, segment.equals(usableSegments.getLast()));
         }
     }
 
-    private List<LogSegmentPath> listSegments() throws IOException {
+    private List<SegmentFile.Name> listSegments() throws IOException {
         return CatalogFiles.listFiles(files.getSegmentDirectory()).stream()
-                .map(LogSegmentPath::matchLogSegment)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+                .flatMap(file -> SegmentFile.Name.parse(file).stream())
+                .sorted(Comparator.comparingLong(SegmentFile.Name::firstIndex)
+                        .thenComparingLong(SegmentFile.Name::lastIndex))
                 .toList();
     }
 
-    private void addSegment(LogSegmentPath path) throws IOException {
-        List<LogEntryProto> segmentEntries = readSegment(path);
-        if (segmentEntries.isEmpty()) {
-            return;
-        }
-        long firstIndex = segmentEntries.getFirst().getIndex();
-        if (usableSegments.isEmpty() || firstIndex != usableSegments.getLast().lastIndex + 1) {
-            if (firstIndex > snapshotEntry.getIndex() + 1 || !entries.isEmpty()) {
+    private void addSegment(SegmentFile segment) {
+        if (usableSegments.isEmpty()
+                || segment.getFirstIndex() != usableSegments.getLast().getLastIndex() + 1) {
+            if (segment.getFirstIndex() > snapshotEntry.getIndex() + 1 || !entries.isEmpty()) {
                 isDamaged = true;
                 return;
             }
             usableSegments.clear();
         }
-        usableSegments.add(
-                new Segment(path.getPath(), firstIndex, segmentEntries.getLast().getIndex()));
-        segmentEntries.stream()
+        usableSegments.add(segment);
+        segment.getEntries().stream()
                 .filter(entry -> entry.getIndex() > snapshotEntry.getIndex())
                 .forEach(entries::add);
-    }
-
-    private List<LogEntryProto> readSegment(LogSegmentPath path) throws IOException {
-        List<LogEntryProto> segmentEntries = new ArrayList<>();
-        try {
-            LogSegment.readSegmentFile(
-                    path.getPath().toFile(),
-                    path.getStartEnd(),
-                    RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
-                    RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
-                    null,
-                    segmentEntries::add);
-        } catch (IOException | RuntimeException e) {
-            if (LogRecovery.isSetupFailure(e)) {
-                throw e;
-            }
-            LOGGER.warn("Log segment {} is damaged after {} entries: {}", path, segmentEntries.size(), e.toString());
-            isDamaged = true;
-        }
-        return segmentEntries;
-    }
-
-    private record Segment(Path file, long firstIndex, long lastIndex) {
-        /** Ratis finds a closed segment by the indexes of the entries that it could read. */
-        void correctName() throws IOException {
-            if (!String.valueOf(file.getFileName()).startsWith("log_inprogress")) {
-                Files.move(file, file.resolveSibling("log_%d-%d".formatted(firstIndex, lastIndex)));
-            }
-        }
     }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.DiskHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,12 +27,13 @@ class AdmissionTest {
     private final AtomicLong clock = new AtomicLong();
     private DiskHistoryStore history;
     private Admission admission;
+    private boolean hasWitnessQuorum = true;
     private TermIndex witnessedEntry = TermIndex.INITIAL_VALUE;
 
     @BeforeEach
     void restartNode() throws IOException {
         history = new DiskHistoryStore(directory.resolve("disk-history"), 0, 3);
-        admission = new Admission(history, 3, clock::get, () -> witnessedEntry);
+        admission = new Admission(history, 3, clock::get, () -> witnessedEntry, () -> hasWitnessQuorum);
         admission.startSurvey();
     }
 
@@ -118,6 +121,68 @@ class AdmissionTest {
                 .hasMessageContaining("belongs to cluster first, not to second");
     }
 
+    @Test
+    void emptyPeerDoesNotAdmitALogThatMayBeTruncated() throws IOException {
+        admitAndRestart();
+        history.recordMissingSyncedIndex();
+        expireSurvey();
+        assertStage(Admission.Stage.SURVEYING, 5, createStatus(-1), createStatus(5));
+        assertStage(
+                Admission.Stage.SURVEYING,
+                5,
+                createStatus(5).toBuilder().setLostEntries(true).build(),
+                createStatus(5));
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5), createStatus(5));
+    }
+
+    @Test
+    void restartWithoutAllPeersNeedsTheWitnesses() throws IOException {
+        admitAndRestart();
+        expireSurvey();
+        hasWitnessQuorum = false;
+        assertStage(Admission.Stage.SURVEYING, 5, createStatus(5));
+        assertStage(Admission.Stage.SURVEYING, 5, createStatus(5), createStatus(-1));
+        hasWitnessQuorum = true;
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5));
+    }
+
+    @Test
+    void laterLogOfAPeerThatHasDiedBindsUntilTheWitnessesAnswer() throws IOException {
+        admitAndRestart();
+        hasWitnessQuorum = false;
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5), createStatus(10));
+        expireSurvey();
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5));
+        assertThatThrownBy(() -> checkCandidate(TERM + 1, 5)).hasMessageContaining("cannot vote");
+
+        hasWitnessQuorum = true;
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5));
+        checkCandidate(TERM + 1, 5);
+    }
+
+    @Test
+    void foreignDiskLeavesNoTraceOnceItIsEmptied() throws IOException {
+        DiskHistory emptyHistory = history.getHistory();
+        history.mergeHistory(emptyHistory.toBuilder()
+                .setClusterId("foreign")
+                .setCommitIndexes(0, 20)
+                .build());
+        assertStage(Admission.Stage.SURVEYING, -1, createStatus(-1), createStatus(20));
+
+        assertThat(history.getHistory()).isEqualTo(emptyHistory);
+        assertStage(Admission.Stage.VOTING, -1, createStatus(-1), createStatus(-1));
+    }
+
+    @Test
+    void historyWithoutAClusterIsIgnored() {
+        history.recordProgress("first", 5);
+        history.mergeHistory(history.getHistory().toBuilder()
+                .clearClusterId()
+                .setCommitIndexes(0, 20)
+                .build());
+        assertThat(history.getOwnCommitIndex()).isEqualTo(5);
+    }
+
     private void admitAndRestart() throws IOException {
         assertStage(Admission.Stage.VOTING, -1, createStatus(-1), createStatus(-1));
         restartNode();
@@ -129,7 +194,13 @@ class AdmissionTest {
 
     private void assertStage(Admission.Stage expectedStage, long localIndex, CoordinatorStatus... peers)
             throws IOException {
-        admission.updateStage(createStatus(localIndex), List.of(peers));
+        admission.updateStage(
+                createStatus(localIndex),
+                IntStream.range(0, peers.length)
+                        .mapToObj(index -> peers[index].toBuilder()
+                                .setCoordinatorId(index + 1)
+                                .build())
+                        .toList());
         assertThat(admission.getStage()).isEqualTo(expectedStage);
     }
 
@@ -143,6 +214,9 @@ class AdmissionTest {
     private static CoordinatorStatus createStatus(long lastEntryIndex) {
         boolean hasLog = lastEntryIndex >= 0;
         return CoordinatorStatus.newBuilder()
+                .setHistory(DiskHistory.newBuilder()
+                        .addAllBootCounts(List.of(0L, 0L, 0L))
+                        .addAllCommitIndexes(List.of(-1L, -1L, -1L)))
                 .setTerm(hasLog ? TERM : 0)
                 .setVoter(hasLog)
                 .setCommitIndex(lastEntryIndex)

@@ -9,8 +9,6 @@ import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,26 +26,22 @@ import java.util.stream.Stream;
 final class CatalogCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final String HOST = "127.0.0.1";
+    /** Each start binds a new port, so no link leads to the former port of a stopped node, which any process may take. */
+    private static final int NO_PORT = 0;
+
+    private static final int MIN_ATTEMPT_COUNT = 6;
 
     private final Path directory;
     private final RaftCatalog[] catalogs;
-    private final int[] ports;
     private final PausableLink[][] links;
 
     CatalogCluster(Path directory, int coordinatorCount) throws IOException {
         this.directory = directory;
         catalogs = new RaftCatalog[coordinatorCount];
-        // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-        ports = new Random()
-                .ints(28_000, 32_000)
-                .distinct()
-                .filter(CatalogCluster::isPortFree)
-                .limit(coordinatorCount)
-                .toArray();
         links = new PausableLink[coordinatorCount][coordinatorCount];
         for (PausableLink[] outgoing : links) {
             for (int id = 0; id < coordinatorCount; id++) {
-                outgoing[id] = new PausableLink(ports[id]);
+                outgoing[id] = new PausableLink(NO_PORT);
             }
         }
         startNodes(IntStream.range(0, coordinatorCount).toArray());
@@ -59,7 +53,7 @@ final class CatalogCluster implements AutoCloseable {
     }
 
     NodeAddress getAddress(int id) {
-        return new NodeAddress(HOST, ports[id]);
+        return new NodeAddress(HOST, catalogs[id].getNode().getPort());
     }
 
     Path getDataDirectory(int id) {
@@ -78,7 +72,7 @@ final class CatalogCluster implements AutoCloseable {
                             id,
                             HOST,
                             0,
-                            ports[id],
+                            0,
                             peers,
                             3,
                             ChunkBoundaries.DEFAULT_CHUNK_ROWS,
@@ -86,10 +80,12 @@ final class CatalogCluster implements AutoCloseable {
                             TIMEOUT,
                             null),
                     TIMEOUT);
+            setTargetPort(id, catalogs[id].getNode().getPort());
         }
     }
 
     void stopNodes(int... ids) {
+        Arrays.stream(ids).forEach(id -> setTargetPort(id, NO_PORT));
         Arrays.stream(ids)
                 .parallel()
                 .mapToObj(id -> catalogs[id])
@@ -112,6 +108,19 @@ final class CatalogCluster implements AutoCloseable {
                         .map(RaftCatalog::getStatus)
                         .toList(),
                 catalogs.length);
+    }
+
+    /** Waits until the senders have tried enough messages to {@code recipientId} for several elections or appends. */
+    void waitForRaftAttempts(int recipientId, int... senderIds) {
+        LongSupplier attemptCount = () -> Arrays.stream(senderIds)
+                .mapToLong(id -> catalogs[id].getNode().getTransport().getAttemptCount(recipientId))
+                .sum();
+        long expectedCount = attemptCount.getAsLong() + (long) MIN_ATTEMPT_COUNT * senderIds.length;
+        await().atMost(TIMEOUT).until(() -> attemptCount.getAsLong() >= expectedCount);
+    }
+
+    PausableLink getLink(int senderId, int recipientId) {
+        return links[senderId][recipientId];
     }
 
     void setOutgoingPaused(int id, boolean isPaused) {
@@ -171,11 +180,7 @@ final class CatalogCluster implements AutoCloseable {
         }
     }
 
-    private static boolean isPortFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
+    private void setTargetPort(int id, int port) {
+        Arrays.stream(links).forEach(outgoing -> outgoing[id].setTargetPort(port));
     }
 }

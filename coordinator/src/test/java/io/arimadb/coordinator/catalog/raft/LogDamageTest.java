@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.Futures;
-import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.catalog.CatalogState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ class LogDamageTest extends RaftCatalogTestBase {
 
         await().atMost(CatalogCluster.TIMEOUT)
                 .until(() -> cluster.getCatalog(laggingId).getStatus().getVoter());
-        Blocking.sleep(RaftSettings.MIN_ELECTION_TIMEOUT.multipliedBy(3));
+        cluster.waitForRaftAttempts(damagedId, laggingId);
         assertThat(cluster.getCatalog(damagedId).getStatus().getVoter()).isFalse();
         // The verdict outlasts the repair of the files.
         cluster.stopNodes(damagedId);
@@ -110,6 +110,57 @@ class LogDamageTest extends RaftCatalogTestBase {
         cluster.stopNodes(1);
         cluster.startNodes(1);
         assertUserExists("z".repeat(600_000), 1);
+    }
+
+    @Test
+    void damagedTermFileAndLogOfOneCoordinatorDoNotStopTheOthers() throws IOException {
+        startCluster(3);
+        createUser(0, FIRST_USER);
+        assertUserExists(FIRST_USER, 0, 1, 2);
+        cluster.stopNodes(0, 1, 2);
+        Files.writeString(getOpenSegment(2), "");
+        Files.writeString(getOpenSegment(2).resolveSibling("raft-meta"), "");
+
+        cluster.startNodes(2, 0, 1);
+
+        assertUserExists(FIRST_USER, 0, 1, 2);
+    }
+
+    @Test
+    void storedMemberListIsIgnored() throws IOException {
+        startCluster(3);
+        createUser(0, FIRST_USER);
+        CatalogState state = cluster.getCatalog(0).read();
+        cluster.stopNodes(0, 1, 2);
+        // Without a log, no entry repeats the list.
+        CatalogFiles files = CatalogFiles.inDataDirectory(cluster.getDataDirectory(0));
+        SnapshotFiles.publishSnapshot(
+                files, RollbackGuard.toEntry(state.getLineage().position()), SnapshotFiles.writeSnapshot(files, state));
+        for (Path segment : cluster.listFiles(0, "log_")) {
+            Files.delete(segment);
+        }
+        Path memberFile = files.getSegmentDirectory().resolve("raft-meta.conf");
+        byte[] content = Files.readAllBytes(memberFile);
+        content[Bytes.indexOf(content, new byte[] {0x0a, 1, '2'}) + 2] ^= 4;
+        Files.write(memberFile, content);
+
+        cluster.startNodes(0);
+
+        assertThat(cluster.getCatalog(0).getDivision().getRaftConf().getCurrentPeers())
+                .map(peer -> peer.getId().toString())
+                .containsExactlyInAnyOrder("0", "1", "2");
+    }
+
+    @Test
+    void logWithoutADiskHistoryStillNamesItsCluster() throws IOException {
+        startCluster(3);
+        String clusterId = cluster.getCatalog(0).read().getClusterId();
+        cluster.stopNodes(0, 1, 2);
+        Files.delete(cluster.listFiles(0, "disk-history").getFirst());
+
+        cluster.startNodes(0);
+
+        assertThat(cluster.getCatalog(0).getClusterId()).isEqualTo(clusterId);
     }
 
     @Test

@@ -13,6 +13,7 @@ public final class PausableLink implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean paused;
     private volatile int targetPort;
+    private volatile long bytesPerSecond = Long.MAX_VALUE;
 
     public PausableLink(int initialTargetPort) throws IOException {
         targetPort = initialTargetPort;
@@ -26,6 +27,10 @@ public final class PausableLink implements AutoCloseable {
 
     public void setTargetPort(int port) {
         targetPort = port;
+    }
+
+    public void setBytesPerSecond(long rate) {
+        bytesPerSecond = rate;
     }
 
     public int getPort() {
@@ -57,6 +62,9 @@ public final class PausableLink implements AutoCloseable {
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 while (paused) {
                     Thread.sleep(10);
+                }
+                if (bytesPerSecond != Long.MAX_VALUE) {
+                    Thread.sleep(1000L * count / bytesPerSecond);
                 }
                 target.getOutputStream().write(buffer, 0, count);
             }

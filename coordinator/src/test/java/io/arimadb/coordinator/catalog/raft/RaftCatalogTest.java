@@ -15,6 +15,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -121,6 +122,8 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         startCluster(1);
         RaftServer.Division division = cluster.getCatalog(0).getDivision();
 
+        // The directory then seems to accept no data, so the server is not restarted.
+        Files.createDirectory(cluster.getDataDirectory(0).resolve("catalog/write-probe"));
         division.getRaftLog().close();
 
         assertRefused(ErrorCode.UNAVAILABLE, "is not running", cluster.getCatalog(0)::getStatus);
@@ -145,6 +148,16 @@ class RaftCatalogTest extends RaftCatalogTestBase {
                     CatalogCommands.createUser(UserIdentity.FIRST_ADMINISTRATOR, User.create("large", verifier, false));
             var _ = catchThrowable(() -> cluster.getCatalog(0).execute(command));
         }
+        // A finished snapshot is published with the next record.
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            cluster.getCatalog(0).execute(CatalogCommands.abortTransaction(0));
+            return CatalogFiles.listFiles(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0))
+                                    .getSegmentDirectory())
+                            .stream()
+                            .mapToLong(file -> file.toFile().length())
+                            .sum()
+                    < 2 * RaftSettings.SNAPSHOT_INTERVAL_BYTES;
+        });
         cluster.stopNodes(0);
 
         assertThat(cluster.listFiles(0, "snapshot.")).isNotEmpty();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.arimadb.common.Blocking;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
@@ -54,7 +53,7 @@ class RejoinTest extends RaftCatalogTestBase {
         var read = startCall(cluster.getCatalog(1)::read);
         await().atMost(CatalogCluster.TIMEOUT)
                 .until(() -> cluster.getCatalog(2).getStatus().getVoter());
-        Blocking.sleep(RaftSettings.MIN_ELECTION_TIMEOUT.multipliedBy(2));
+        cluster.waitForRaftAttempts(1, 2);
         assertThat(cluster.getCatalog(1).getStatus().getVoter()).isFalse();
         assertThat(cluster.findLeader()).isEmpty();
         cluster.startNodes(0);

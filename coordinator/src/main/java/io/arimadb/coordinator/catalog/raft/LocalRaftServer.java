@@ -1,0 +1,207 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.config.CoordinatorConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and replaces this coordinator's Ratis server. Ratis opens only files that {@link LogRecovery} has prepared. */
+final class LocalRaftServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalRaftServer.class);
+    private static final Duration TERM_SAVE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final CoordinatorConfig config;
+    private final CatalogFiles files;
+    private final DiskHistoryStore history;
+    private final Admission admission;
+    private final RaftTransport transport;
+    private final Consumer<CatalogState> stateListener;
+    private final Runnable roleListener;
+    private final Lock restartLock = new ReentrantLock();
+    private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
+    private volatile RaftServer.@Nullable Division division;
+    private boolean isClosed;
+
+    LocalRaftServer(
+            CoordinatorConfig config,
+            CatalogFiles files,
+            DiskHistoryStore history,
+            Admission admission,
+            RaftTransport transport,
+            Consumer<CatalogState> stateListener,
+            Runnable roleListener) {
+        this.config = config;
+        this.files = files;
+        this.history = history;
+        this.admission = admission;
+        this.transport = transport;
+        this.stateListener = stateListener;
+        this.roleListener = roleListener;
+    }
+
+    static RaftPeerId toPeerId(int coordinatorId) {
+        return RaftPeerId.valueOf(Integer.toString(coordinatorId));
+    }
+
+    static RaftStateMachine getStateMachine(RaftServer.Division division) {
+        return (RaftStateMachine) division.getStateMachine();
+    }
+
+    void start() throws IOException {
+        LogSyncer syncer = new LogRecovery(files, history, config).prepareLog();
+        if (division == null || history.hasLostEntries(syncer.getSyncedIndex())) {
+            admission.startSurvey();
+        }
+        List<RaftPeer> members = IntStream.range(0, config.peers().size())
+                .mapToObj(id -> RaftPeer.newBuilder().setId(toPeerId(id)).build())
+                .toList();
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(toPeerId(config.coordinatorId()))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, members))
+                .setProperties(RaftSettings.createProperties(
+                        files.getRaftDirectory(), transport.getElectionTimeout().getMaxTimeout()))
+                .setParameters(transport.createParameters())
+                .setStateMachine(new RaftStateMachine(files, syncer, stateListener, roleListener))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        try {
+            server.start();
+            division = server.getDivision(GROUP_ID);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Keeps the server able to work. Only one thread calls this. Ratis refuses all writes after one has failed, such as on a
+     * full disk, and that write may have left a torn entry.
+     */
+    void maintainServer() throws IOException {
+        RaftServer.Division current = requireNonNull(division);
+        if (!isRunning(current) || getStateMachine(current).hasLogFailed() || hasElectionFailed(current)) {
+            files.checkWritable();
+            restart(current, () -> LOGGER.warn("Restarting the catalog's Raft server after a failure"));
+        } else if (transport.getElectionTimeout().updateTimeout(current.getInfo())) {
+            restart(
+                    current,
+                    () -> LOGGER.info(
+                            "The longest election timeout is now {} ms",
+                            transport.getElectionTimeout().getMaxTimeout().toMillis()));
+        } else if (current.getInfo().isLeader()) {
+            getStateMachine(current).replaceUnreadableFiles(current.getRaftLog(), transport.takeSuspectFiles());
+        }
+    }
+
+    /** Runs {@code action} while no server has the files open. Does nothing if {@code expected} was replaced meanwhile. */
+    void restart(RaftServer.Division expected, CheckedRunnable<IOException> action) throws IOException {
+        restartLock.lock();
+        try {
+            if (!isClosed && expected.equals(division)) {
+                expected.getRaftServer().close();
+                action.run();
+                start();
+            }
+        } finally {
+            restartLock.unlock();
+        }
+    }
+
+    /** Returns the latest server, which may have stopped. It does not block. */
+    Optional<DivisionInfo> findInfo() {
+        return Optional.ofNullable(division).map(RaftServer.Division::getInfo);
+    }
+
+    Optional<RaftServer.Division> findDivision() {
+        return Optional.ofNullable(division).filter(LocalRaftServer::isRunning);
+    }
+
+    /** Waits for a restart that is in progress. */
+    RaftServer.Division getDivision() {
+        return findDivision()
+                .or(() -> {
+                    if (Uninterruptibles.tryLockUninterruptibly(restartLock, RaftSettings.REQUEST_TIMEOUT)) {
+                        restartLock.unlock();
+                    }
+                    return findDivision();
+                })
+                .orElseThrow(this::createStoppedFailure);
+    }
+
+    TermIndex getLastEntry(RaftServer.Division current) {
+        SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
+        TermIndex snapshotEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+        TermIndex logEntry;
+        try {
+            logEntry = current.getRaftLog().getLastEntryTermIndex();
+        } catch (IllegalStateException _) {
+            // The log was closed after the caller found it open.
+            return getLastEntry(getDivision());
+        }
+        return logEntry == null || logEntry.getIndex() < snapshotEntry.getIndex() ? snapshotEntry : logEntry;
+    }
+
+    @Override
+    public void close() throws IOException {
+        restartLock.lock();
+        try {
+            isClosed = true;
+            if (division != null) {
+                division.getRaftServer().close();
+                history.saveChanges();
+            }
+        } finally {
+            restartLock.unlock();
+        }
+    }
+
+    /** After a failed write, Ratis closes the log and leaves the server alive. */
+    private static boolean isRunning(RaftServer.Division current) {
+        return current.getInfo().isAlive() && current.getRaftLog().isOpened();
+    }
+
+    /** A candidate that cannot save its new term ends its election, and Ratis never starts another. */
+    private boolean hasElectionFailed(RaftServer.Division current) throws IOException {
+        DivisionInfo info = current.getInfo();
+        if (!info.isCandidate()
+                || info.getCurrentTerm()
+                        <= current.getRaftStorage()
+                                .getMetadataFile()
+                                .getMetadata()
+                                .getTerm()) {
+            unsavedTermAge.reset().start();
+        }
+        return unsavedTermAge.elapsed().compareTo(TERM_SAVE_TIMEOUT) > 0;
+    }
+
+    private ArimadbException createStoppedFailure() {
+        return new ArimadbException(
+                ErrorCode.UNAVAILABLE,
+                "the catalog of coordinator %d is not running".formatted(config.coordinatorId()));
+    }
+}

@@ -1,0 +1,102 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A follower catches up although the leader's files are damaged or its link is slow. */
+class CatchUpTest extends RaftCatalogTestBase {
+    private static final int LARGE_RECORD_BYTES = 600_000;
+
+    private int followerId;
+    private int[] runningIds;
+
+    @BeforeEach
+    void stopFollower() throws IOException {
+        startCluster(3);
+        followerId = (cluster.waitForLeader() + 1) % 3;
+        runningIds = new int[] {(followerId + 1) % 3, (followerId + 2) % 3};
+        cluster.stopNodes(followerId);
+    }
+
+    @Test
+    void leaderReplacesItsCorruptSnapshot() throws IOException {
+        for (int id : runningIds) {
+            await().atMost(CatalogCluster.TIMEOUT)
+                    .pollInterval(Duration.ofMillis(1))
+                    .until(() -> {
+                        appendLargeRecord(LARGE_RECORD_BYTES);
+                        return cluster.getCatalog(id).getDivision().getRaftLog().getStartIndex() > 20;
+                    });
+        }
+        createUser(runningIds[0], "acknowledged");
+        for (int id : runningIds) {
+            flipBit(cluster.getCatalog(id)
+                    .getDivision()
+                    .getStateMachine()
+                    .getLatestSnapshot()
+                    .getFiles()
+                    .getFirst()
+                    .getPath());
+        }
+
+        cluster.startNodes(followerId);
+
+        assertUserExists("acknowledged", followerId);
+    }
+
+    @Test
+    void leaderReplacesACorruptSegmentThatItNoLongerCaches() throws IOException {
+        for (int index = 0; index < 16; index++) {
+            appendLargeRecord(LARGE_RECORD_BYTES);
+        }
+        createUser(runningIds[0], "acknowledged");
+        for (int id : runningIds) {
+            for (Path segment : cluster.listFiles(id, "log_")) {
+                if (SegmentFile.Name.parse(segment).orElseThrow().lastIndex() != Long.MAX_VALUE) {
+                    flipBit(segment);
+                }
+            }
+        }
+
+        cluster.startNodes(followerId);
+
+        assertUserExists("acknowledged", followerId);
+    }
+
+    @Test
+    void batchMayTakeLongerThanTheRequestTimeout() {
+        int recordBytes = 3_000_000;
+        appendLargeRecord(recordBytes);
+        createUser(runningIds[0], "acknowledged");
+        for (int id : runningIds) {
+            cluster.getLink(id, followerId)
+                    .setBytesPerSecond(recordBytes / (RaftSettings.REQUEST_TIMEOUT.toSeconds() + 2));
+        }
+
+        cluster.startNodes(followerId);
+
+        assertUserExists("acknowledged", followerId);
+    }
+
+    private void appendLargeRecord(int byteCount) {
+        cluster.getCatalog(runningIds[0])
+                .execute(CatalogCommands.alterUser(
+                        UserIdentity.FIRST_ADMINISTRATOR, User.FIRST_ADMINISTRATOR, "v".repeat(byteCount), null));
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[20] ^= 1;
+        Files.write(file, content, StandardOpenOption.WRITE);
+    }
+}

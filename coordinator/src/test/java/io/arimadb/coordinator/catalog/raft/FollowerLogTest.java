@@ -1,0 +1,160 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.rpc.proto.CatalogRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a leader's snapshots and appends may do to a follower's log. */
+class FollowerLogTest extends FollowerTestBase {
+    private CatalogState committed;
+    private long term;
+
+    @BeforeEach
+    void readFollower() {
+        committed = cluster.getCatalog(0).getLocalState();
+        term = cluster.getCatalog(0).getStatus().getTerm() + 2;
+    }
+
+    @Test
+    void snapshotReplacesTheUncommittedEntriesAroundIt() throws IOException {
+        long index = appendEntries(6).getIndex() - 3;
+        TermIndex snapshotEntry = TermIndex.valueOf(term + 1, index);
+
+        sendSnapshot(snapshotEntry, encodeSnapshot(committed, snapshotEntry));
+
+        assertThat(getLastEntry()).isEqualTo(snapshotEntry);
+        assertThat(cluster.listFiles(0, "log_")).isEmpty();
+        assertThat(cluster.getCatalog(0).getStatus().getVoter()).isTrue();
+    }
+
+    @Test
+    void snapshotKeepsTheEntriesThatFollowItsOwn() throws IOException {
+        TermIndex lastEntry = appendEntries(6);
+        TermIndex snapshotEntry = TermIndex.valueOf(term, lastEntry.getIndex() - 3);
+
+        sendSnapshot(snapshotEntry, encodeSnapshot(committed, snapshotEntry));
+
+        assertThat(getLastEntry()).isEqualTo(lastEntry);
+    }
+
+    @Test
+    void eachSnapshotIsSyncedUnderItsTemporaryNameAndLoadedBeforeTheReply() throws IOException {
+        CatalogState state = committed;
+        for (long index : List.of(100L, 200L)) {
+            TermIndex snapshotEntry = TermIndex.valueOf(term, index);
+            byte[] content = encodeSnapshot(state, snapshotEntry);
+            Path eventFile = directory.resolve(index + ".jfr");
+            try (Recording recording = new Recording()) {
+                recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+                recording.start();
+                sendSnapshot(snapshotEntry, content);
+                recording.dump(eventFile);
+            }
+
+            state = cluster.getCatalog(0).getLocalState();
+            assertThat(state.getLogIndex()).isEqualTo(index);
+            assertThat(RecordingFile.readAllEvents(eventFile))
+                    .anyMatch(event -> String.valueOf(event.getString("path")).endsWith("snapshot-received"));
+        }
+    }
+
+    @Test
+    void corruptSnapshotIsRefusedAndNotKept() throws IOException {
+        TermIndex lastEntry = getLastEntry();
+        TermIndex snapshotEntry = TermIndex.valueOf(term, 100);
+        byte[] content = encodeSnapshot(committed, snapshotEntry);
+        content[20] ^= 1;
+
+        assertThatThrownBy(() -> sendSnapshot(snapshotEntry, content)).hasMessageContaining("checksum");
+
+        assertThat(getLastEntry()).isEqualTo(lastEntry);
+        assertThat(cluster.listFiles(0, "snapshot")).isEmpty();
+    }
+
+    @Test
+    void leaderOfARolledBackHistoryOverwritesNoCommit() throws IOException {
+        TermIndex lastEntry = getLastEntry();
+        // As after any restart, Ratis no longer knows which entries are committed.
+        restartRaftServer();
+        TermIndex firstEntry = cluster.getCatalog(0).getDivision().getRaftLog().getTermIndex(0);
+        TermIndex snapshotEntry = TermIndex.valueOf(term, 100);
+        byte[] snapshot = encodeSnapshot(CatalogState.EMPTY, snapshotEntry);
+
+        assertThatThrownBy(() -> waitForReply(sendEntry("1", term, firstEntry)))
+                .hasMessageContaining("which the leader lacks");
+        assertThatThrownBy(() -> sendSnapshot(snapshotEntry, snapshot)).hasMessageContaining("which the leader lacks");
+
+        assertThat(getLastEntry()).isEqualTo(lastEntry);
+    }
+
+    @Test
+    void heartbeatWithoutAPreviousEntryCommitsNothing() throws IOException {
+        restartRaftServer();
+
+        assertThat(isAcknowledged(endpoint.appendEntries(wrapRequest(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(createHeader("1"))
+                        .setLeaderTerm(term)
+                        .setLeaderCommit(5)
+                        .build()))))
+                .isTrue();
+
+        assertThat(cluster.getCatalog(0).getStatus().getCommitIndex()).isEqualTo(-1);
+    }
+
+    private void restartRaftServer() throws IOException {
+        cluster.getCatalog(0)
+                .getNode()
+                .getServer()
+                .restart(cluster.getCatalog(0).getDivision(), () -> {});
+    }
+
+    private TermIndex appendEntries(int count) throws IOException {
+        for (int index = 0; index < count; index++) {
+            assertThat(isAcknowledged(sendEntry("1", term, getLastEntry()))).isTrue();
+        }
+        return getLastEntry();
+    }
+
+    private byte[] encodeSnapshot(CatalogState previous, TermIndex lastEntry) throws IOException {
+        CatalogState state = CatalogStateMachine.applyRecord(
+                previous,
+                CatalogRecord.newBuilder().setNonce(RaftNode.createNonce()).build(),
+                lastEntry.getTerm(),
+                lastEntry.getIndex());
+        return Files.readAllBytes(
+                SnapshotFiles.writeSnapshot(new CatalogFiles(directory), state).file());
+    }
+
+    private void sendSnapshot(TermIndex lastEntry, byte[] content) throws IOException {
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader("1"))
+                .setLeaderTerm(lastEntry.getTerm())
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setRequestId("transfer")
+                        .setTermIndex(lastEntry.toProto())
+                        .setDone(true)
+                        .addFileChunks(FileChunkProto.newBuilder().setDone(true).setData(ByteString.copyFrom(content))))
+                .build();
+        assertThat(InstallSnapshotReplyProto.parseFrom(waitForReply(endpoint.installSnapshot(wrapRequest(request))))
+                        .getServerReply()
+                        .getSuccess())
+                .isTrue();
+    }
+}
