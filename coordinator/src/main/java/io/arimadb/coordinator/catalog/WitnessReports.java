@@ -6,6 +6,7 @@ import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 public final class WitnessReports {
     private final Supplier<CatalogState> localState;
     private final Map<String, CatalogPosition> positionsByWitness = new ConcurrentHashMap<>();
+    private final Set<String> reportingDiskIds = ConcurrentHashMap.newKeySet();
 
     public WitnessReports(Supplier<CatalogState> localState) {
         this.localState = localState;
@@ -34,6 +36,19 @@ public final class WitnessReports {
             return Optional.empty();
         }
         return Optional.of(lineage.position()).filter(local -> CatalogPositions.isAfter(local, position));
+    }
+
+    /** As {@link #reportPosition}, for a worker that has called this coordinator. */
+    @CanIgnoreReturnValue
+    public Optional<CatalogPosition> reportWorkerPosition(String address, String diskId, CatalogPosition position) {
+        Optional<CatalogPosition> newPosition = reportPosition("the worker at " + address, position);
+        reportingDiskIds.add(diskId);
+        return newPosition;
+    }
+
+    /** Returns whether the worker has reported its position to this process, from whichever address. */
+    public boolean hasReported(WorkerEntry worker) {
+        return reportingDiskIds.contains(worker.diskId());
     }
 
     /** Returns the open reports about one cluster, by witness. */

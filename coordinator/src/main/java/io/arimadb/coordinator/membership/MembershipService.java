@@ -48,7 +48,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         RpcCalls.respond(observer, () -> {
             // Before the read, which waits for an election that this report must be able to prevent.
             catalog.getWitnessReports()
-                    .reportPosition("the worker at " + request.getAddress(), request.getCatalogPosition());
+                    .reportWorkerPosition(request.getAddress(), request.getDiskId(), request.getCatalogPosition());
             return new WorkerRegistrar(catalog, membership, directory).registerWorker(request);
         });
     }
@@ -107,7 +107,8 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
                 return;
             }
             Optional<CatalogPosition> newPosition = catalog.getWitnessReports()
-                    .reportPosition("the worker at " + heartbeat.getAddress(), heartbeat.getCatalogPosition());
+                    .reportWorkerPosition(
+                            heartbeat.getAddress(), heartbeat.getDiskId(), heartbeat.getCatalogPosition());
             if (!isRegistered(heartbeat)) {
                 endStream();
                 updates.onError(RpcCalls.toStatusException(new ArimadbException(

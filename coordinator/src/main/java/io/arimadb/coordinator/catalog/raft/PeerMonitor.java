@@ -63,6 +63,7 @@ final class PeerMonitor implements AutoCloseable {
         CoordinatorStatus local = node.getStatus();
         node.getAdmission().updateStage(local, statuses);
         node.raiseTerm();
+        node.compareLiveWorkers(local, statuses);
         node.saveHistory();
         if (node.getAdmission().getStage() == Admission.Stage.SURVEYING && warningLimiter.tryAcquire()) {
             LOGGER.warn(

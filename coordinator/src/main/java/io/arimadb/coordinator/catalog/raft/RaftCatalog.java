@@ -31,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +109,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     /** Returns the cluster of this data directory, or an empty string while it has none. It does not block. */
     public String getClusterId() {
         return node.getClusterId();
+    }
+
+    /** Lets this coordinator give up its leadership to one that has more live workers. */
+    public void setLiveWorkerCount(IntSupplier supplier) {
+        node.setLiveWorkerCount(supplier);
     }
 
     /** Describes a stalled disk or a rolled-back catalog on this coordinator. It does not block. */

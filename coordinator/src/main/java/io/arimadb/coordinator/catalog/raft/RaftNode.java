@@ -31,6 +31,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -62,6 +64,8 @@ final class RaftNode implements AutoCloseable {
     private final DivergenceGuard divergenceGuard;
     private final WorkerWitnesses witnesses;
     private final LocalRaftServer server;
+    private final WorkerReachGuard reachGuard = new WorkerReachGuard(System::nanoTime);
+    private final Supplier<CatalogState> localState;
     private final DiskHistoryStore history;
     private final Admission admission;
     private final RaftTransport transport;
@@ -72,6 +76,10 @@ final class RaftNode implements AutoCloseable {
     private final RpcServer rpcServer;
     private @Nullable Closeable directoryLock;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
+    /** Sampled once per round, since each read asks for a status. */
+    private volatile int sampledLiveWorkerCount;
+
+    private volatile IntSupplier liveWorkerCount = () -> 0;
     private volatile Optional<String> witnessShortage = Optional.empty();
 
     /** Binds the port, but does not touch the log before {@link #openLog}. */
@@ -85,6 +93,7 @@ final class RaftNode implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.peers = peers;
+        localState = catalog::getLocalState;
         this.stateListener = stateListener;
         int coordinatorCount = config.peers().size();
         Path directory = CatalogFiles.inDataDirectory(config.dataDirectory()).directory();
@@ -215,6 +224,23 @@ final class RaftNode implements AutoCloseable {
         });
     }
 
+    /** Throws if this coordinator must send no Raft message. */
+    void checkSender() {
+        checkNotWithdrawn();
+        if (reachGuard.isYielding()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "another coordinator has more live workers");
+        }
+    }
+
+    void setLiveWorkerCount(IntSupplier supplier) {
+        liveWorkerCount = supplier;
+    }
+
+    void compareLiveWorkers(CoordinatorStatus local, List<CoordinatorStatus> statuses) {
+        sampledLiveWorkerCount = liveWorkerCount.getAsInt();
+        reachGuard.recordRound(local, statuses, localState.get().getReplicationFactor());
+    }
+
     /** Throws if entries from this leader could overwrite commits that only the follower has. */
     void checkFollower(int followerId) {
         if (getLeaderEpoch() != 0 && rollbackGuard.hasDiverged(followerId)) {
@@ -243,7 +269,8 @@ final class RaftNode implements AutoCloseable {
         TermIndex lastEntry = server.getLastEntry(getDivision());
         recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
                 .ifPresent(status::setRecovery);
-        return status.setLostEntries(history.hasLostEntries())
+        return status.setLiveWorkerCount(sampledLiveWorkerCount)
+                .setLostEntries(history.hasLostEntries())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
                 .build();

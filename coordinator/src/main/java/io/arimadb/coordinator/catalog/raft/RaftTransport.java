@@ -214,7 +214,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private void checkPermission(RaftRpcRequestProto header, Runnable check) throws IOException {
         attemptCounts.incrementAndGet(getRecipientId(header));
         try {
-            node.checkNotWithdrawn();
+            node.checkSender();
             check.run();
         } catch (ArimadbException e) {
             throw new IOException(e);

@@ -10,7 +10,6 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The workers as witnesses of commits that too few coordinators hold. Every set of workers that may confirm a commit shares
@@ -49,19 +48,23 @@ final class WorkerWitnesses {
         return peers.createWitnessStub(worker, TIMEOUT).savePosition(position);
     }
 
-    /** Reports the position of each worker in {@code state} that answers, and returns the number of answers. */
+    /** Reports the position of each worker in {@code state} that answers, and returns how many have answered or called. A worker at a new address cannot register before there is a leader. */
     int surveyWorkers(CatalogState state) {
         List<WorkerEntry> workers = listWitnesses(state);
         var positions = Futures.getUnchecked(Futures.successfulAsList(workers.stream()
                 .map(worker ->
                         peers.createWitnessStub(worker, TIMEOUT).getPosition(Acknowledgement.getDefaultInstance()))
                 .toList()));
+        int answerCount = 0;
         for (int index = 0; index < workers.size(); index++) {
             CatalogPosition position = positions.get(index);
             if (position != null) {
                 reports.reportPosition("the worker at " + workers.get(index).address(), position);
             }
+            if (position != null || reports.hasReported(workers.get(index))) {
+                answerCount++;
+            }
         }
-        return (int) positions.stream().filter(Objects::nonNull).count();
+        return answerCount;
     }
 }

@@ -104,6 +104,21 @@ class RaftCatalogTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void leaderWithoutWorkersIsReplacedByACoordinatorThatHasThem() throws IOException {
+        startCluster(3);
+        int cutOffId = cluster.waitForLeader();
+        for (int id = 0; id < 3; id++) {
+            int liveCount = id == cutOffId ? 0 : 3;
+            cluster.getCatalog(id).setLiveWorkerCount(() -> liveCount);
+        }
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.waitForLeader() != cutOffId);
+
+        createUser(cutOffId, "acknowledged");
+        assertUserExists("acknowledged", 0, 1, 2);
+    }
+
+    @Test
     void interruptedCommandWithoutMajorityIsNotAcknowledged() throws IOException {
         startCluster(3);
         int leaderId = cluster.waitForLeader();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -31,7 +30,7 @@ class RollbackTest extends RaftCatalogTestBase {
         await().atMost(CatalogCluster.TIMEOUT)
                 .until(() -> cluster.getCatalog(OLD_DISK_ID).getStatus().getVoter()
                         && cluster.getCatalog(LAGGING_ID).getStatus().getVoter());
-        Blocking.sleep(RaftSettings.MIN_ELECTION_TIMEOUT.multipliedBy(3));
+        cluster.waitForRaftAttempts(OLD_DISK_ID, LAGGING_ID);
         assertThat(cluster.findLeader()).isEmpty();
         cluster.startNodes(LATEST_ID);
         assertUserExists("lost", 0, 1, 2);
@@ -57,7 +56,9 @@ class RollbackTest extends RaftCatalogTestBase {
                 .until(() -> rolledBack.findFault().isPresent());
         assertThatThrownBy(rolledBack::read).hasMessageContaining("rolled back: coordinator 0 has seen");
         assertThatThrownBy(() -> createUser(OLD_DISK_ID, "refused")).hasMessageContaining("rolled back");
-        Blocking.sleep(RaftSettings.MIN_ELECTION_TIMEOUT.multipliedBy(2));
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(LATEST_ID).getStatus().getVoter());
+        cluster.waitForRaftAttempts(LATEST_ID, OLD_DISK_ID, LAGGING_ID);
         cluster.stopNodes(0, 1, 2);
         recoverCatalog(LATEST_ID);
         cluster.startNodes(0, 1, 2);

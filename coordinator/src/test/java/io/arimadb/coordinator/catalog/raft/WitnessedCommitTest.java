@@ -76,6 +76,24 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void workerAtANewAddressAdmitsARestartedMajority() throws IOException {
+        startClusterWithWorker(3);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0, 1, 2);
+        isWorkerDown = true;
+        cluster.startNodes(0, 1);
+        int previousCount = refusalCount.get();
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> refusalCount.get() > previousCount + 3);
+        assertThat(cluster.getCatalog(0).getStatus().getVoter()).isFalse();
+
+        for (int id : List.of(0, 1)) {
+            cluster.getCatalog(id).getWitnessReports().reportWorkerPosition("new-host:7000", "disk", savedPosition);
+        }
+
+        assertUserExists("acknowledged", 0, 1);
+    }
+
+    @Test
     void singleCoordinatorAsksTheWorkerBeforeItServes() throws IOException {
         startClusterWithWorker(1);
         cluster.stopNodes(0);
