@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.WorkerEntry;
@@ -51,7 +52,7 @@ final class WorkerWitnesses {
     /** Reports the position of each worker in {@code state} that answers, and returns how many have answered or called. A worker at a new address cannot register before there is a leader. */
     int surveyWorkers(CatalogState state) {
         List<WorkerEntry> workers = listWitnesses(state);
-        var positions = Futures.getUnchecked(Futures.successfulAsList(workers.stream()
+        var positions = Blocking.await(Futures.successfulAsList(workers.stream()
                 .map(worker ->
                         peers.createWitnessStub(worker, TIMEOUT).getPosition(Acknowledgement.getDefaultInstance()))
                 .toList()));

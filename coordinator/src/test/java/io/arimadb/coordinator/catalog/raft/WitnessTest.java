@@ -44,7 +44,7 @@ class WitnessTest extends RaftCatalogTestBase {
                         || cluster.getCatalog(LATEST_ID).getStatus().getTerm() > term + 2);
         cluster.stopNodes(0, 1, 2);
         try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(LATEST_ID))) {
-            assertThat(recovery.getSurvivingState().findUser("lost")).isPresent();
+            assertThat(recovery.getSurvivingStates().getLast().findUser("lost")).isPresent();
         }
     }
 }
