@@ -119,7 +119,9 @@ public final class CatalogCodec {
                 .addAllWorkerIds(state.getReplicas(blockId));
         RetiredBlock retired = state.blocks.retired().get(blockId);
         if (retired != null) {
-            message.setRetiredTableId(retired.tableId()).setLastTransactionId(retired.lastTransactionId());
+            message.setRetiredTableId(retired.tableId())
+                    .setLastTransactionId(retired.lastTransactionId())
+                    .setIsCompacted(retired.isCompacted());
         }
         state.findUncommittedBlock(blockId)
                 .ifPresent(block ->
@@ -135,8 +137,8 @@ public final class CatalogCodec {
                     blockId, message.getUncommittedTableName(), message.getUncommittedByteCount()));
         }
         return message.hasRetiredTableId()
-                ? extended.retireBlock(
-                        new RetiredBlock(blockId, message.getRetiredTableId(), message.getLastTransactionId()))
+                ? extended.retireBlock(new RetiredBlock(
+                        blockId, message.getRetiredTableId(), message.getLastTransactionId(), message.getIsCompacted()))
                 : extended;
     }
 

@@ -175,6 +175,12 @@ public final class CatalogState {
         return blocks.retired().keySet().stream().filter(this::isReleasable).toList();
     }
 
+    /** Returns whether the block is retired, and a compaction has moved its rows to other blocks. */
+    public boolean isCompacted(BlockId blockId) {
+        RetiredBlock block = blocks.retired().get(blockId);
+        return block != null && block.isCompacted();
+    }
+
     /**
      * Returns whether the block's transaction is closed and nothing references the block. Once true, it stays true, so
      * a lagging state is safe to ask. A block of a history that was lost is never garbage.

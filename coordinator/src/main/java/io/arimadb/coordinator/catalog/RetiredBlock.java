@@ -6,5 +6,6 @@ import io.arimadb.storage.BlockId;
  * A block that has left its table, and that readers of an older snapshot may still need.
  *
  * @param lastTransactionId the newest transaction at the time of retirement; later ones cannot see the block
+ * @param isCompacted whether a compaction retired it, rather than a deletion of all its rows
  */
-public record RetiredBlock(BlockId id, long tableId, long lastTransactionId) {}
+public record RetiredBlock(BlockId id, long tableId, long lastTransactionId, boolean isCompacted) {}

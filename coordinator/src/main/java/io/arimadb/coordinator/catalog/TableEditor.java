@@ -91,7 +91,7 @@ final class TableEditor {
         }
         // The new blocks already reflect every tombstone up to the base version, and none after it.
         CommitOrder order = new CommitOrder(command.getBaseVersion(), FIRST_COMPACTION_SEQUENCE + previous.logIndex);
-        table = addBlocks(retireBlocks(table, removedIds), command.getAddedBlocksList(), order);
+        table = addBlocks(retireBlocks(table, removedIds, true), command.getAddedBlocksList(), order);
         if (command.getReplacedRangesCount() > 0) {
             checkArgument(isExclusive, "transaction %s does not compact table %s", command.getTransactionId(), table);
             table = hideReplacedRows(table, command.getReplacedRangesList(), order);
@@ -111,7 +111,8 @@ final class TableEditor {
                 hidden.getBlocks().stream()
                         .filter(hidden::isFullyDeleted)
                         .map(BlockEntry::id)
-                        .toList());
+                        .toList(),
+                true);
     }
 
     private void createTable(User owner, TableStatement statement) {
@@ -199,7 +200,7 @@ final class TableEditor {
     private void applyTombstones(String tableName) {
         List<Tombstone> added = pendingTombstones.removeAll(tableName);
         TableSnapshot table = requireNonNull(next.tables.get(tableName));
-        table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added))
+        table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added), false)
                 .withChange(added.getFirst().commitOrder().version(), Lists.transform(added, Tombstone::range));
         next.putTable(dropSpentTombstones(
                 table.withManifest(table.blocksById(), table.tombstones().plus(added))));
@@ -221,9 +222,10 @@ final class TableEditor {
         return table.withManifest(manifest, table.tombstones());
     }
 
-    private TableSnapshot retireBlocks(TableSnapshot table, List<BlockId> blockIds) {
+    private TableSnapshot retireBlocks(TableSnapshot table, List<BlockId> blockIds, boolean isCompacted) {
         for (BlockId blockId : blockIds) {
-            next.blocks = next.blocks.retireBlock(new RetiredBlock(blockId, table.id(), next.transactions.lastId()));
+            next.blocks = next.blocks.retireBlock(
+                    new RetiredBlock(blockId, table.id(), next.transactions.lastId(), isCompacted));
         }
         return table.withManifest(table.blocksById().minusAll(blockIds), table.tombstones());
     }

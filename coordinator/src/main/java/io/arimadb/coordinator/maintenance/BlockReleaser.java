@@ -19,14 +19,15 @@ import java.util.stream.Collectors;
  * pin nothing, and the time until a long read has pinned its snapshot.
  *
  * <p>A block also stays while some coordinator has not committed its retirement, so that a recovery from that
- * coordinator finds all of its rows. A long outage or a shortage of disk space ends this retention.
+ * coordinator finds all of its rows. A long outage or a shortage of disk space ends this retention only for a block
+ * whose rows a user has deleted.
  */
 final class BlockReleaser {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
 
     static final Duration MAX_RETENTION = Duration.ofDays(7);
 
-    /** Retention ends when a worker's free space, on disk or in its index, falls below this fraction of what its blocks use. */
+    /** A worker is short of space if what is free, on disk or in its index, is below this fraction of what its blocks use. */
     private static final double MIN_FREE_SPACE_RATIO = 0.25;
 
     private static final int MAX_BLOCKS_PER_RECORD = 10_000;
@@ -54,15 +55,17 @@ final class BlockReleaser {
     void releaseBlocks() {
         CatalogState state = catalog.getLocalState();
         List<BlockId> releasableIds = state.getReleasableBlocks();
-        Set<BlockId> unneededIds = new HashSet<>(retention.updateKeys(releasableIds));
-        unneededIds.addAll(updateReplicatedState(state).getReleasableBlocks());
+        Set<BlockId> expiredIds = new HashSet<>(retention.updateKeys(releasableIds));
+        Set<BlockId> unneededIds = new HashSet<>(updateReplicatedState(state).getReleasableBlocks());
         Set<Integer> fullWorkerIds = membership.getWorkers().stream()
-                .filter(worker -> worker.live() && isShortOfSpace(worker))
+                .filter(BlockReleaser::isShortOfSpace)
                 .map(WorkerStatus::id)
                 .collect(Collectors.toSet());
         List<BlockId> releasedIds = gracePeriod.updateKeys(releasableIds).stream()
                 .filter(blockId -> unneededIds.contains(blockId)
-                        || !Collections.disjoint(fullWorkerIds, state.getReplicas(blockId)))
+                        || (!state.isCompacted(blockId)
+                                && (expiredIds.contains(blockId)
+                                        || !Collections.disjoint(fullWorkerIds, state.getReplicas(blockId)))))
                 .limit(MAX_BLOCKS_PER_RECORD)
                 .toList();
         if (!releasedIds.isEmpty()) {
@@ -80,7 +83,10 @@ final class BlockReleaser {
         return replicatedState;
     }
 
-    private static boolean isShortOfSpace(WorkerStatus worker) {
+    static boolean isShortOfSpace(WorkerStatus worker) {
+        if (!worker.live()) {
+            return false;
+        }
         long usedBytes = worker.segments().stream()
                 .mapToLong(SegmentUsage::getDiskUsedBytes)
                 .sum();

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -65,6 +66,9 @@ final class TableCompactor implements AutoCloseable {
     private final Map<Long, Run> runsByTableId = new LinkedHashMap<>();
     private boolean isClosed;
 
+    /** No compaction has committed after this index. */
+    private final AtomicLong lastCompactionIndex;
+
     /** When each snapshot that needed no compaction is to be checked again. Weak keys are compared by identity. */
     private final Map<TableSnapshot, Long> recheckNanos =
             new MapMaker().weakKeys().makeMap();
@@ -96,6 +100,7 @@ final class TableCompactor implements AutoCloseable {
                 .expireAfterWrite(YIELD_EXPIRY)
                 .<Long, Long>build()
                 .asMap();
+        lastCompactionIndex = new AtomicLong(context.catalog().getLocalState().getLogIndex());
         failedClusterings = createBackoff();
         failedMoves = createBackoff();
         failedPlans = createBackoff();
@@ -154,7 +159,7 @@ final class TableCompactor implements AutoCloseable {
 
     private boolean compactTable(TableSnapshot table, Run run, boolean isRequested) {
         CatalogState state = context.catalog().getLocalState();
-        if (context.listWritableWorkers().size() < state.getReplicationFactor()) {
+        if (context.listWritableWorkers().size() < state.getReplicationFactor() || lacksSpaceForRetention()) {
             return false;
         }
         if (isRequested) {
@@ -210,6 +215,12 @@ final class TableCompactor implements AutoCloseable {
                                 transactionId,
                                 base,
                                 merges.chooseGroups(base, block -> merger.isReadable(base, block))));
+    }
+
+    /** {@link BlockReleaser} keeps the sources of a compaction until every coordinator has it, so another would only fill the disks. */
+    private boolean lacksSpaceForRetention() {
+        return context.catalog().getFullyReplicatedIndex() < lastCompactionIndex.get()
+                && context.membership().getWorkers().stream().anyMatch(BlockReleaser::isShortOfSpace);
     }
 
     private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner) {
@@ -284,6 +295,8 @@ final class TableCompactor implements AutoCloseable {
                                     findTable(table.name(), table.id())
                                             .orElseThrow(() -> new ArimadbException(
                                                     ErrorCode.UNDEFINED_TABLE, "the table was dropped"))));
+                    lastCompactionIndex.accumulateAndGet(
+                            context.catalog().getLocalState().getLogIndex(), Math::max);
                     return table;
                 })
                 .isPresent();

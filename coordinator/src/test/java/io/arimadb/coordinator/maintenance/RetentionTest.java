@@ -3,10 +3,13 @@ package io.arimadb.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,54 @@ class RetentionTest extends MaintenanceTestBase {
         BlockId blockId = insertKeys(1, 2);
         cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
         commit(transaction -> transaction.truncateTable(TABLE));
+        reportNearlyFullWorker();
+
+        runRounds(3);
+
+        assertThat(getReplicas(blockId)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void compactedBlockStaysUntilEveryCoordinatorKnows(boolean isWorkerNearlyFull) throws IOException {
+        startCluster(1, 1);
+        BlockId blockId = insertKeys(1, 100);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        assertThat(CatalogCodec.decodeState(CatalogCodec.encodeState(cluster.catalog.read()))
+                        .isCompacted(blockId))
+                .isTrue();
+        if (isWorkerNearlyFull) {
+            reportNearlyFullWorker();
+        }
+
+        runRounds(3);
+        advanceClock(BlockReleaser.MAX_RETENTION);
+        runRounds(3);
+
+        assertThat(cluster.listBlocks(1)).contains(blockId);
+        cluster.catalog.limitFullyReplicatedIndex(Long.MAX_VALUE);
+        runRoundsUntil(() -> !cluster.listBlocks(1).contains(blockId));
+    }
+
+    @Test
+    void compactionWaitsForALaggingCoordinatorWhileAWorkerIsNearlyFull() throws IOException {
+        startCluster(1, 1);
+        insertKeys(1, 100);
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        reportNearlyFullWorker();
+        compactor = new TableCompactor(
+                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        cluster.catalog.limitFullyReplicatedIndex(Long.MAX_VALUE);
+        assertThat(compactor.compactTable(getTable())).isTrue();
+    }
+
+    /** Replaces {@link #context} and {@link #manager}. */
+    private void reportNearlyFullWorker() {
         InProcessCluster.waitUntil(() ->
                 cluster.membership.getWorkers().getFirst().segments().getFirst().getIndexUsedRatio() > 0);
         WorkerStatus actual = cluster.membership.getWorkers().getFirst();
@@ -62,11 +113,7 @@ class RetentionTest extends MaintenanceTestBase {
                 (_, method, arguments) -> method.getName().equals("getWorkers")
                         ? List.of(nearlyFull)
                         : method.invoke(cluster.membership, arguments));
-        manager = new ReplicaManager(
-                new MaintenanceContext(cluster.catalog, membership, context.directory(), context.ticker()), 1);
-
-        runRounds(3);
-
-        assertThat(getReplicas(blockId)).isEmpty();
+        context = new MaintenanceContext(cluster.catalog, membership, context.directory(), context.ticker());
+        manager = new ReplicaManager(context, 1);
     }
 }
