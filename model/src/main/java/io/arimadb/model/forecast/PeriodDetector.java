@@ -1,11 +1,18 @@
 package io.arimadb.model.forecast;
 
 import java.util.Arrays;
+import org.hipparchus.util.MathArrays;
 
 /** Finds a season that a model has left in its residuals, by an analysis of variance of their phases. */
 final class PeriodDetector {
     /** In standard deviations of the chi-squared statistic. It is large because every period is tested. */
     private static final double CRITICAL_VALUE = 10;
+
+    /** In standard deviations of the logarithm of the F statistic. A false multiple only widens the intervals slightly. */
+    private static final double MULTIPLE_CRITICAL_VALUE = 3;
+
+    /** A multiple is tested on the sums of this many blocks of each short season, since forecast errors add up slow changes. */
+    private static final int BLOCK_COUNT = 4;
 
     private PeriodDetector() {}
 
@@ -36,6 +43,50 @@ final class PeriodDetector {
             }
         }
         return bestPeriod;
+    }
+
+    /**
+     * Returns the most significant multiple of {@code shortPeriod} up to {@code maxPeriod}, or {@code shortPeriod} if none is.
+     *
+     * @param deviations residuals without their mean for each phase of {@code shortPeriod}
+     */
+    static int detectMultiple(double[] deviations, long[] ages, int shortPeriod, int maxPeriod) {
+        int blockCount = Math.min(shortPeriod, BLOCK_COUNT);
+        double[] blockSums = new double[deviations.length / shortPeriod * blockCount];
+        for (int i = 0; i < deviations.length; i++) {
+            long block = (ages[i] - 1) * blockCount / shortPeriod;
+            if (block < blockSums.length) {
+                blockSums[(int) block] += deviations[i];
+            }
+        }
+        double[] innovations = removeCorrelation(blockSums, blockCount);
+        int bestPeriod = shortPeriod;
+        double bestScore = MULTIPLE_CRITICAL_VALUE;
+        for (int multiple = 2; multiple * shortPeriod <= maxPeriod; multiple++) {
+            int length = multiple * blockCount;
+            // Whole seasons give each phase the same number of blocks.
+            double[] sample = Arrays.copyOf(innovations, innovations.length / length * length);
+            double explained = sumSquaredPhaseTotals(sample, length) * length / sample.length;
+            double remaining = Math.max(0, MathArrays.linearCombination(sample, sample) - explained);
+            double explainedDegrees = length - blockCount;
+            double remainingDegrees = sample.length - length;
+            double score = StrictMath.log(explained / explainedDegrees * remainingDegrees / remaining)
+                    / Math.sqrt(2 / explainedDegrees + 2 / remainingDegrees);
+            if (score > bestScore) {
+                bestScore = score;
+                bestPeriod = multiple * shortPeriod;
+            }
+        }
+        return bestPeriod;
+    }
+
+    /** Removes the autocorrelation at {@code lag}. A shock that recurs on the following days would hide a week. */
+    private static double[] removeCorrelation(double[] values, int lag) {
+        double[] first = Arrays.copyOf(values, values.length - lag);
+        double[] lagged = Arrays.copyOfRange(values, lag, values.length);
+        double correlation = MathArrays.linearCombination(first, lagged) / MathArrays.linearCombination(lagged, lagged);
+        Arrays.setAll(first, i -> first[i] - correlation * lagged[i]);
+        return first;
     }
 
     private static double sumSquaredPhaseTotals(double[] values, int period) {

@@ -99,11 +99,16 @@ final class ResidualWindow {
     /** @param matchesPhase false if the result also serves origins in other phases of the season */
     RecentVariance estimateVariance(int stepCount, boolean matchesPhase) {
         double[] window = chooseWindow();
-        int[] matchingOrigins = matchesPhase ? findMatchingOrigins(window) : new int[0];
+        long[] ages = computeAges(window.length);
+        int shortPeriod = matchesPhase ? choosePeriod(window, ages) : 1;
+        int[] matchingOrigins = findMatchingOrigins(ages, shortPeriod);
+        SeasonalBias bias =
+                SeasonalBias.estimateBias(window, ages, shortPeriod, window.length / MIN_DISJOINT_ORIGIN_COUNT);
         List<ErrorSample> samples = new ArrayList<>();
         boolean isSignificant = false;
         // Element i is the error of the forecast of reading i at the current step.
         double[] errors = new double[window.length];
+        double[] unbiasedErrors = new double[window.length];
         double[] lagged = new double[window.length];
         double modelVariance = 0;
         for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
@@ -117,13 +122,15 @@ final class ResidualWindow {
             for (int step = firstStep; step <= lastStep; step++) {
                 double response = impulseResponse[step - 1];
                 modelVariance += response * response;
-                System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
-                addStep(errors, sums, lagged, step - 1, response, 1 / (modelVariance * binWidth));
+                addStep(errors, window, lagged, step, response);
+                addStep(unbiasedErrors, bias.unbiasedResiduals(), lagged, step, response);
+                addSquares(sums, errors, step - 1, 1 / (modelVariance * binWidth));
                 double scale = 1 / Math.sqrt(modelVariance);
                 if (usesMatchingOrigins) {
+                    double forecastBias = bias.computeForecastBias(impulseResponse, step);
                     for (int i = 0; i < matchingOrigins.length && matchingOrigins[i] + step <= errors.length; i++) {
                         int index = matchingOrigins[i] + step - 1;
-                        sample.addError(index, step, errors[index] * scale);
+                        sample.addError(index, step, (unbiasedErrors[index] + forecastBias) * scale);
                     }
                 } else {
                     // Each origin contributes one step of the bin, since its errors at adjacent steps are nearly equal.
@@ -157,34 +164,42 @@ final class ResidualWindow {
                 window.length);
     }
 
-    /**
-     * Returns the indexes in {@code window} of the residuals that have the phase of the next one; none if they are too few.
-     * If the order has no season that is short enough, the residuals may have one.
-     */
-    private int[] findMatchingOrigins(double[] window) {
-        long[] ages = new long[window.length];
-        Arrays.setAll(
-                ages, i -> nextGridIndex - gridIndexes[(int) ((residualCount - ages.length + i) % gridIndexes.length)]);
+    /** Returns, for each of the last {@code count} residuals, the number of grid times from it to the next reading. */
+    private long[] computeAges(int count) {
+        long[] ages = new long[count];
+        Arrays.setAll(ages, i -> nextGridIndex - gridIndexes[(int) ((residualCount - count + i) % gridIndexes.length)]);
+        return ages;
+    }
+
+    /** If the order has no season that is short enough, the residuals may have one. */
+    private int choosePeriod(double[] window, long[] ages) {
         int maxPeriod = window.length / MIN_SEASON_COUNT;
-        int matchedPeriod =
-                period > 1 && period <= maxPeriod ? period : PeriodDetector.detectPeriod(window, ages, maxPeriod);
-        int[] origins = IntStream.range(0, window.length)
+        return period > 1 && period <= maxPeriod ? period : PeriodDetector.detectPeriod(window, ages, maxPeriod);
+    }
+
+    /** Returns the indexes in {@code ages} of the residuals that have the phase of the next one; none if they are too few. */
+    private static int[] findMatchingOrigins(long[] ages, int matchedPeriod) {
+        int[] origins = IntStream.range(0, ages.length)
                 .filter(i -> ages[i] % matchedPeriod == 0)
                 .toArray();
         // Every measured step must have errors, even if most readings of this phase are missing.
         long completeCount = Arrays.stream(origins)
-                .filter(origin -> origin < window.length - window.length / MIN_DISJOINT_ORIGIN_COUNT)
+                .filter(origin -> origin < ages.length - ages.length / MIN_DISJOINT_ORIGIN_COUNT)
                 .count();
         return matchedPeriod == 1 || completeCount < MIN_SEASON_COUNT / 2 ? new int[0] : origins;
     }
 
-    /** Extends each error by one step, and adds its weighted square. Equal indexes let the compiler vectorize the loop. */
-    private static void addStep(
-            double[] errors, double[] sums, double[] laggedResiduals, int startIndex, double response, double weight) {
+    /** Extends each error to {@code step}. The copy in {@code lagged} gives the loop equal indexes, so that it is vectorized. */
+    private static void addStep(double[] errors, double[] window, double[] lagged, int step, double response) {
+        System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
+        for (int i = step - 1; i < errors.length; i++) {
+            errors[i] += response * lagged[i];
+        }
+    }
+
+    private static void addSquares(double[] sums, double[] errors, int startIndex, double weight) {
         for (int i = startIndex; i < errors.length; i++) {
-            double error = errors[i] + response * laggedResiduals[i];
-            errors[i] = error;
-            sums[i] += weight * error * error;
+            sums[i] += weight * errors[i] * errors[i];
         }
     }
 
