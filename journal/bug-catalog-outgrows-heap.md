@@ -10,6 +10,8 @@ Case: `stress_catalog_outgrows_heap`. Found by a model testing the system under 
 its heap. The check is not in the state machine, because heaps differ and change, and an old log must replay as it did. So a catalog beyond
 the limit still starts, and accepts DROP, `arima_delete` and writes.
 
+The estimate includes the tombstone lists of queued searches, of which each version with a deletion has its own.
+
 **Test.** `CatalogSizeTest`.
 
 **Cost.** At 4 KB a fit, 500 fits a day take 0.7 GiB a year, so each such year needs 2.2 GiB of heap; before, the coordinators crashed somewhat later.

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -8,6 +9,7 @@ import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
+import java.util.Set;
 
 /**
  * Refuses new tables and searches once the catalog would take too much of the heap. The check precedes the log, so every log
@@ -19,6 +21,7 @@ final class CatalogSize {
     private static final long BYTES_PER_COLUMN = 96;
     private static final long BYTES_PER_BLOCK = 300;
     private static final long BYTES_PER_CHANGE = 100;
+    private static final long BYTES_PER_REFERENCE = 4;
     private static final long BYTES_PER_SEARCH = 1024;
     /** The order, and the objects of the outcome. */
     private static final long BYTES_PER_FIT = 300;
@@ -81,6 +84,11 @@ final class CatalogSize {
                     + Tombstones.BYTES_PER_TOMBSTONE * table.tombstones().size();
             elementCount += table.schema().columns().size();
         }
+        // Each version with a deletion has its own list of the tombstones, which a queued search keeps.
+        Set<Tombstones> pinnedLists = Sets.newIdentityHashSet();
+        state.getPinnedSnapshots().values().forEach(table -> pinnedLists.add(table.tombstones()));
+        estimatedBytes += BYTES_PER_REFERENCE
+                * pinnedLists.stream().mapToLong(Tombstones::size).sum();
         for (Search search : state.getSearches()) {
             estimatedBytes += BYTES_PER_SEARCH
                     + BYTES_PER_FIT * search.getFitCount()

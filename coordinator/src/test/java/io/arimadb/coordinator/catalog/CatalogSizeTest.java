@@ -8,8 +8,10 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.storage.KeyRange;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogSizeTest {
@@ -51,6 +53,35 @@ class CatalogSizeTest {
                 "a third of the coordinator's heap",
                 () -> catalog.execute(CatalogCommands.submitSearch(search)));
         assertThat(catalog.read().getSearches()).isEmpty();
+    }
+
+    @Test
+    void tombstoneListsOfQueuedSearchesCount() {
+        CatalogSize largerSize = new CatalogSize(2 << 20);
+        CatalogCommand creation = createCommit(TableStatements.createTable("new", CatalogFixture.SCHEMA));
+        fixture.createTable(ADMINISTRATOR, "load");
+        fixture.appendRows("load", 0, 100_000);
+        deleteEvenKeys(0, 10_000);
+        largerSize.checkCommand(catalog.read(), creation);
+
+        for (int index = 10_000; index < 10_030; index++) {
+            deleteEvenKeys(index, index + 1);
+            fixture.submitSearch(ADMINISTRATOR, "load");
+        }
+
+        assertRefused(
+                ErrorCode.LIMIT_EXCEEDED,
+                "its limit is 2 MiB",
+                () -> largerSize.checkCommand(catalog.read(), creation));
+    }
+
+    private void deleteEvenKeys(long firstIndex, long endIndex) {
+        TableSnapshot table = catalog.read().getTable("load");
+        fixture.commitStatements(
+                ADMINISTRATOR,
+                LongStream.range(firstIndex, endIndex)
+                        .mapToObj(index -> TableStatements.deleteRange(table, new KeyRange(2 * index, 2 * index)))
+                        .toArray(TableStatement[]::new));
     }
 
     private static CatalogCommand createCommit(TableStatement statement) {
