@@ -124,6 +124,16 @@ public final class Block {
         }
     }
 
+    /** Returns the size of the largest page of a column. Its decoded texts take at most twice that, besides their headers. */
+    public int getMaxPageBytes(int columnIndex) {
+        int byteCount = 0;
+        for (int pageIndex = 0; pageIndex < getPageFirstKeys().length; pageIndex++) {
+            byteCount = Math.max(
+                    byteCount, getPageOffset(columnIndex, pageIndex + 1) - getPageOffset(columnIndex, pageIndex));
+        }
+        return byteCount;
+    }
+
     long[] getPageFirstKeys() {
         return header.pageFirstKeys();
     }

@@ -66,6 +66,30 @@ class FitMemoryTest {
         assertThat(fits).hasSize(16).allMatch(fit -> fit.error() == null);
     }
 
+    @Test
+    void duplicatesInEveryFullChunkAreResolved() throws SQLException {
+        try (ProcessCluster cluster = startCluster(1 << 20, "-Xmx512m", "-XX:ActiveProcessorCount=16");
+                SearchSession session = openSession(cluster)) {
+            session.execute("SELECT * FROM arima_generate('%s', 20000000, ar => ARRAY[0.5])");
+            session.execute("INSERT INTO %s SELECT 500000 * g, 1 FROM generate_series(1, 39) g");
+
+            Fit fit = session.runSearch("(1,0,0)", "on_duplicate => 'mean'").getFirst();
+
+            assertThat(fit.error()).isNull();
+            assertThat(fit.rowCount()).isEqualTo(20_000_000);
+        }
+    }
+
+    private static ProcessCluster startCluster(int chunkRows, String... javaOptions) {
+        TestLaunchSettings settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                return List.of(javaOptions);
+            }
+        };
+        return ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, chunkRows), settings);
+    }
+
     private static List<List<Fit>> runSearches(int chunkRows, List<String> orderLists) throws SQLException {
         return runSearches(
                 chunkRows,
@@ -76,13 +100,7 @@ class FitMemoryTest {
     /** Runs the statements on a new cluster and then the searches, concurrently. Its processes must survive them. */
     private static List<List<Fit>> runSearches(int chunkRows, List<String> statements, List<String> orderLists)
             throws SQLException {
-        TestLaunchSettings settings = new TestLaunchSettings() {
-            @Override
-            public List<String> getJavaOptions(NodeSpec node) {
-                return List.of("-Xmx256m");
-            }
-        };
-        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, chunkRows), settings);
+        try (ProcessCluster cluster = startCluster(chunkRows, "-Xmx256m");
                 SearchSession session = openSession(cluster)) {
             for (String statement : statements) {
                 session.execute(statement);

@@ -1,6 +1,7 @@
 package io.arimadb.worker.block;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
 import io.arimadb.rpc.proto.BlockAggregate;
@@ -13,16 +14,42 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
+import io.arimadb.storage.codec.PageCodec;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Evaluates scans and aggregates on one block. */
 final class BlockQueries {
     private static final int TARGET_RESPONSE_BYTE_SIZE = 2 << 20;
+    private static final long PAGE_COPY_COUNT = 4;
 
     private BlockQueries() {}
 
     static ScanBlockResponse scanBlock(Block block, Tombstones tombstones, ScanBlockRequest request) {
+        return WorkingMemory.PROCESS.callWithBytes(
+                estimatePageBytes(
+                        block, request.getColumnIndexesList(), BlockMessages.toFilters(request.getFiltersList())),
+                () -> readPage(block, tombstones, request));
+    }
+
+    static BlockAggregate aggregateBlock(Block block, KeyRangeSet deletedKeys, AggregateBlocksRequest request) {
+        return WorkingMemory.PROCESS.callWithBytes(
+                estimatePageBytes(
+                        block, request.getColumnIndexesList(), BlockMessages.toFilters(request.getFiltersList())),
+                () -> computeAggregate(block, deletedKeys, request));
+    }
+
+    /** Covers one page of each column that is read: its buffer, its values and their copy in the response. */
+    static long estimatePageBytes(Block block, List<Integer> columnIndexes, List<ColumnFilter> filters) {
+        return Stream.concat(columnIndexes.stream(), filters.stream().map(ColumnFilter::columnIndex))
+                .mapToLong(
+                        index -> block.getColumnTypes().get(index).isStoredAsText() ? block.getMaxPageBytes(index) : 0)
+                .map(textBytes -> PAGE_COPY_COUNT * (textBytes + PageCodec.PAGE_ROW_COUNT * Long.BYTES))
+                .sum();
+    }
+
+    private static ScanBlockResponse readPage(Block block, Tombstones tombstones, ScanBlockRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
         var cursor = new BlockCursor(
                 block,
@@ -52,7 +79,8 @@ final class BlockQueries {
                 .build();
     }
 
-    static BlockAggregate aggregateBlock(Block block, KeyRangeSet deletedKeys, AggregateBlocksRequest request) {
+    private static BlockAggregate computeAggregate(
+            Block block, KeyRangeSet deletedKeys, AggregateBlocksRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
         var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, deletedKeys, false);
         List<ColumnFilter> filters = BlockMessages.toFilters(request.getFiltersList());

@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.BreakShift;
 import io.arimadb.model.readings.Defect;
 import io.arimadb.model.readings.GridSelection;
@@ -20,6 +21,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed {@link KeyRuns}. */
 final class ChunkContents implements AutoCloseable {
@@ -69,10 +71,14 @@ final class ChunkContents implements AutoCloseable {
     List<Defect> listDefects(DefectQuery query) {
         if (query.hasDuplicates()) {
             KeyRangeMessage range = query.getDuplicates();
-            return Defect.listDuplicates(decodeAllKeys(), range.getFirstKey(), range.getLastKey(), query.getMaxCount());
+            return WorkingMemory.PROCESS.callWithBytes(
+                    (long) Long.BYTES * values.getRowCount(),
+                    () -> Defect.listDuplicates(
+                            decodeAllKeys(), range.getFirstKey(), range.getLastKey(), query.getMaxCount()));
         }
         GridSelection onGrid = GridMessages.toSelection(query.getGaps());
-        return Defect.listGaps(onGrid.grid(), KeyRuns.of(onGrid.selectReadings(toReadings())), query.getMaxCount());
+        return callWithReadings(readings ->
+                Defect.listGaps(onGrid.grid(), KeyRuns.of(onGrid.selectReadings(readings)), query.getMaxCount()));
     }
 
     ChunkValues getValues() {
@@ -85,6 +91,12 @@ final class ChunkContents implements AutoCloseable {
 
     long getByteSize() {
         return memory.byteSize();
+    }
+
+    /** Expands the chunk on the heap, once there is room for {@code action} to copy its readings twice. */
+    <T> T callWithReadings(Function<Readings, T> action) {
+        return WorkingMemory.PROCESS.callWithBytes(
+                3L * (Long.BYTES + Double.BYTES) * values.getRowCount(), () -> action.apply(toReadings()));
     }
 
     Readings toReadings() {

@@ -36,13 +36,21 @@ final class ChunkViews {
                         options);
             }
         }
+        return whole.callWithReadings(readings -> selectRows(pool, readings, statistics, isSelected, options));
+    }
+
+    private static ChunkContents selectRows(
+            MemoryPool pool,
+            Readings readings,
+            ReadingStatistics statistics,
+            boolean isSelected,
+            RowSelection options) {
         Readings.Selection selection = isSelected
-                ? new Readings.Selection(whole.toReadings(), statistics)
-                : whole.toReadings()
-                        .select(
-                                options.getRange().getFirstKey(),
-                                options.getRange().getLastKey(),
-                                OnDuplicate.valueOf(options.getOnDuplicate()));
+                ? new Readings.Selection(readings, statistics)
+                : readings.select(
+                        options.getRange().getFirstKey(),
+                        options.getRange().getLastKey(),
+                        OnDuplicate.valueOf(options.getOnDuplicate()));
         if (!options.hasPlacement()) {
             return ChunkContents.fromReadings(pool, selection.readings(), selection.statistics());
         }
