@@ -86,8 +86,7 @@ record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
             checkRowCount(table, merge);
             return merge;
         } catch (ArimadbException e) {
-            boolean isTooLarge = e.getCode() == ErrorCode.LIMIT_EXCEEDED || e.getCode() == ErrorCode.OUT_OF_MEMORY;
-            if (!isTooLarge || group.size() <= MergePlanner.MIN_MERGED_BLOCK_COUNT) {
+            if (!CompactionBackoff.isRefusal(e) || group.size() <= MergePlanner.MIN_MERGED_BLOCK_COUNT) {
                 throw e;
             }
             Set<BlockEntry> smallest = group.stream()

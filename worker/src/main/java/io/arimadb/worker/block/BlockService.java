@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** The gRPC handlers of blocks.proto. */
@@ -51,6 +52,9 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
     private final BudgetedCache tombstoneCache;
+
+    /** Repeated listings of a stalled disk would otherwise each keep a platform thread. */
+    private final Semaphore listingPermit = new Semaphore(1);
 
     public BlockService(
             BlockStore store,
@@ -143,8 +147,15 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
 
     @Override
     public void listBlocks(ListBlocksRequest request, StreamObserver<BlockIdList> observer) {
-        RpcCalls.respond(observer, () -> {
-            runOnDiskThread(store::refreshIndex);
+        RpcCalls.respondInterruptibly(observer, () -> {
+            listingPermit.acquire();
+            Blocking.await(DISK_THREADS.submit(() -> {
+                try {
+                    store.refreshIndex();
+                } finally {
+                    listingPermit.release();
+                }
+            }));
             return replicator.listBlocks();
         });
     }

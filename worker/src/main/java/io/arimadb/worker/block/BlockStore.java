@@ -303,15 +303,16 @@ public final class BlockStore implements AutoCloseable {
 
     /** Does nothing if {@code file} was deleted or replaced in the meantime. */
     private void markLost(BlockFile file, Throwable cause) {
-        Throwable rootCause = Throwables.getRootCause(cause);
-        if (rootCause instanceof ClosedByInterruptException) {
+        List<Throwable> causes = Throwables.getCausalChain(cause);
+        if (causes.stream().anyMatch(ClosedByInterruptException.class::isInstance)) {
             return;
         }
         try {
             runLocked(file.getId(), "quarantine", () -> {
                 if (unregisterFile(file)) {
                     recordLoss(file.getPath(), cause);
-                    if (rootCause instanceof IOException) {
+                    // A lack of mappings is an IOException whose cause is an OutOfMemoryError.
+                    if (causes.stream().anyMatch(IOException.class::isInstance)) {
                         unreadableFiles.put(file.getId(), file.getDirectory());
                     } else {
                         file.getDirectory().quarantineFile(file.getId());
