@@ -73,9 +73,10 @@ class DerivedStateTest extends MaintenanceTestBase {
     @Test
     void sortedBlockIsNotReadBesideItsMergedCopy() throws IOException {
         startCluster(1, 1, CHUNK_ROWS);
-        commit(transaction -> writeKeys(transaction, LongStream.range(0, ROW_COUNT).filter(key -> key != 1)));
-assertThat(compactor.compactTable(getTable())).isTrue();
-// The late row keeps the block in the table after the other rows are sorted.
+        commit(transaction ->
+                writeKeys(transaction, LongStream.range(0, ROW_COUNT).filter(key -> key != 1)));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        // The late row keeps the block in the table after the other rows are sorted.
         commit(transaction -> writeKeys(
                 transaction, LongStream.concat(LongStream.of(1), LongStream.range(ROW_COUNT, ROW_COUNT + 600))));
         assertThat(compactor.compactTable(getTable())).isTrue();
