@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -44,6 +45,10 @@ public final class ClusterRestore {
 
     /** Commits once the whole backup is read and verified, and returns the number of rows. */
     public long restoreBackup() throws IOException {
+        try (ReadView view = transaction.openView()) {
+            CatalogRestore.checkUserNames(
+                    view.getCatalogState(), reader.getHeader().getCatalog());
+        }
         BackupRecord record = reader.readRecord();
         for (; record.hasSearch(); record = reader.readRecord()) {
             restoreSearch(record.getSearch());

@@ -39,6 +39,21 @@ public final class CatalogRestore {
         }
     }
 
+    /** Throws if a user of {@code state} would get rights from another user of that name in {@code backup}. */
+    public static void checkUserNames(CatalogState state, StoredCatalog backup) {
+        for (var message : backup.getUsersList()) {
+            UserIdentity identity = CatalogCodec.decodeUser(message).identity();
+            if (state.findUser(identity.name())
+                    .filter(user -> !user.isAdministrator() && !user.identity().equals(identity))
+                    .isPresent()) {
+                throw new ArimadbException(
+                        ErrorCode.DUPLICATE_OBJECT,
+                        "user \"%s\" already exists, and would get the tables, privileges and searches of the backup's user of that name; drop the user, and restore again"
+                                .formatted(identity.name()));
+            }
+        }
+    }
+
     /** Logs outcomes of at most {@link #FRAGMENT_BYTES} in all, which the searches of {@link #publishBackup} then omit. */
     public static void stageOutcomes(Catalog catalog, long transactionId, List<FitOutcome> outcomes) {
         catalog.execute(CatalogCommand.newBuilder()
@@ -59,9 +74,10 @@ public final class CatalogRestore {
 
     /**
      * Executes {@code commit}, which creates and fills the tables of {@code backup}, together with the rest of {@code
-     * backup}. A user who already exists stays as it is, and gets what the backup's user of that name owned.
+     * backup}. An administrator who already exists stays as it is, and gets what the backup's user of that name owned.
      */
     public static void publishBackup(Catalog catalog, CatalogCommand.CommitTransaction commit, StoredCatalog backup) {
+        checkUserNames(catalog.read(), backup);
         ByteString content = StagedRestore.newBuilder()
                 .setCommit(commit)
                 .setCatalog(backup)

@@ -1,12 +1,14 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.DecimalSums;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
 import io.arimadb.rpc.proto.BlockAggregate;
 import io.arimadb.rpc.proto.ColumnAggregate;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import java.math.BigInteger;
@@ -33,23 +35,28 @@ final class TableAggregator {
                     .map(block -> block.getColumns(columns.size()))
                     .filter(part -> part.getValueCount() > 0)
                     .toList();
-            columns.add(combineParts(
-                    reader.getTable().schema().columns().get(columnIndex).type(), parts));
+            columns.add(combineParts(reader.getTable().schema().columns().get(columnIndex), parts));
         }
         return new Aggregates(
                 blocks.stream().mapToLong(BlockAggregate::getRowCount).sum(), columns);
     }
 
-    private static ColumnAggregates combineParts(ColumnType type, List<ColumnAggregate> parts) {
+    private static ColumnAggregates combineParts(Column column, List<ColumnAggregate> parts) {
+        ColumnType type = column.type();
         long valueCount =
                 parts.stream().mapToLong(ColumnAggregate::getValueCount).sum();
         if (valueCount == 0 || type.isStoredAsText()) {
             return new ColumnAggregates(valueCount, null, null, null);
         }
         if (type.isFloatingPoint()) {
+            double sum =
+                    parts.stream().mapToDouble(ColumnAggregate::getDoubleSum).sum();
+            double magnitudeSum = parts.stream()
+                    .mapToDouble(ColumnAggregate::getDoubleMagnitudeSum)
+                    .sum();
             return new ColumnAggregates(
                     valueCount,
-                    parts.stream().mapToDouble(ColumnAggregate::getDoubleSum).sum(),
+                    column.declaredNumeric() ? DecimalSums.removeBinaryError(sum, magnitudeSum) : sum,
                     parts.stream()
                             .map(ColumnAggregate::getDoubleMin)
                             .min(Double::compare)

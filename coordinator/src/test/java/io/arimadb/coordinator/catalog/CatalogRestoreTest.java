@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogRestoreTest {
     private static final Grant GRANT = new Grant("loader", Privilege.INSERT);
@@ -29,7 +30,7 @@ class CatalogRestoreTest {
         fixture.createTable(ADMINISTRATOR, "dropped");
         long droppedId = target.read().getTable("dropped").id();
         fixture.dropTable("dropped");
-        User loader = User.create("loader", "target verifier", false);
+        User loader = User.create("loader", "target verifier", true);
         target.execute(CatalogCommands.createUser(ADMINISTRATOR, loader));
         CatalogRestore.publishBackup(target, createCommit(ADMINISTRATOR), backup);
 
@@ -113,8 +114,35 @@ class CatalogRestoreTest {
     }
 
     @Test
-    void existingUserGetsTheSearchesOfTheBackedUpUserButNotOfADroppedOne() {
+    void refusesToGiveAnExistingUserTheRightsOfABackedUpOne() {
+        fixture.createUser("alice");
+
+        assertRefused(
+                ErrorCode.DUPLICATE_OBJECT,
+                "alice",
+                () -> CatalogRestore.publishBackup(target, createCommit(ADMINISTRATOR), backup));
+        assertThat(target.read().getTables()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-reused-user-name.md", withExceptions = AssertionError.class)
+    void userWhoseNameWasReusedBeforeIdsExistedOwnsNoEarlierSearch() {
+        User user = new User(new UserIdentity("reused", 0), "verifier", false);
+        fixture.createTable(ADMINISTRATOR, "load");
+        target.execute(CatalogCommands.createUser(ADMINISTRATOR, user));
+        long searchId = fixture.submitSearch(user.identity(), "load");
+        target.execute(CatalogCommands.dropUser(ADMINISTRATOR, user.name()));
+        target.execute(CatalogCommands.createUser(ADMINISTRATOR, user));
+
+        CatalogState state = target.read();
+        assertThat(state.findUser(UserIdentity.ofOwner(state.getSearch(searchId).definition())))
+                .isEmpty();
+    }
+
+    @Test
+    void existingAdministratorGetsTheSearchesOfTheBackedUpUserButNotOfADroppedOne() {
         UserIdentity alice = fixture.createUser("alice");
+        target.execute(CatalogCommands.alterUser(ADMINISTRATOR, "alice", null, true));
         StoredCatalog.Search.Builder orphan =
                 backup.getSearches(0).toBuilder().setId(2).setFirstFitId(3);
         orphan.getDefinitionBuilder().setOwnerId(2);

@@ -28,8 +28,6 @@ public final class Casts {
     private static final int FLOAT_DIGIT_COUNT = 6;
     /** The digits that survive a round trip through a double. */
     private static final int DOUBLE_DIGIT_COUNT = 15;
-    /** Beyond this magnitude, rounding to {@link #DOUBLE_DIGIT_COUNT} would change the fraction too much. */
-    private static final double MAX_ROUNDED_MAGNITUDE = 1e12;
 
     private Casts() {}
 
@@ -88,10 +86,14 @@ public final class Casts {
         return new BigDecimal(value, new MathContext(digitCount, RoundingMode.HALF_EVEN)).stripTrailingZeros();
     }
 
-    /** Returns the decimal that a finite numeric in a double stands for: 0.29 * 100 gives 29, not 28.999... */
+    /**
+     * Returns the decimal that a finite numeric in a double stands for. A function's result can be one unit in the last place
+     * off, so that log(1000) is 2.9999999999999996. Beyond 10^12, such a unit may be a digit of the data.
+     */
     public static BigDecimal removeBinaryError(double value) {
-        return Math.abs(value) < MAX_ROUNDED_MAGNITUDE
-                ? BigDecimal.valueOf(value).round(new MathContext(DOUBLE_DIGIT_COUNT, RoundingMode.HALF_EVEN))
+        BigDecimal rounded = roundDigits(value, DOUBLE_DIGIT_COUNT);
+        return Math.abs(value) < 1e12 && Math.abs(rounded.doubleValue() - value) <= Math.ulp(value)
+                ? rounded
                 : BigDecimal.valueOf(value);
     }
 

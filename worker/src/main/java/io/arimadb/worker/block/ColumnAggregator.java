@@ -5,6 +5,7 @@ import io.arimadb.rpc.proto.ColumnAggregate;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import java.math.BigInteger;
+import java.util.DoubleSummaryStatistics;
 
 /** Accumulates the count, sum, minimum and maximum of the non-null values in one column of one block. */
 final class ColumnAggregator {
@@ -15,7 +16,10 @@ final class ColumnAggregator {
     private long lowSum;
     private long longMin = Long.MAX_VALUE;
     private long longMax = Long.MIN_VALUE;
-    private double doubleSum;
+    /** Sums with compensation. */
+    private final DoubleSummaryStatistics doubleStatistics = new DoubleSummaryStatistics();
+
+    private double magnitudeSum;
     private double doubleMin = Double.NaN;
     private double doubleMax = Double.NEGATIVE_INFINITY;
 
@@ -43,7 +47,8 @@ final class ColumnAggregator {
             return result.build();
         }
         if (type.isFloatingPoint()) {
-            return result.setDoubleSum(doubleSum)
+            return result.setDoubleSum(doubleStatistics.getSum())
+                    .setDoubleMagnitudeSum(magnitudeSum)
                     .setDoubleMin(doubleMin)
                     .setDoubleMax(doubleMax)
                     .build();
@@ -64,7 +69,8 @@ final class ColumnAggregator {
 
     /** {@link Double#compare} orders NaN above every number, as PostgreSQL does. */
     private void addDouble(double value) {
-        doubleSum += value;
+        doubleStatistics.accept(value);
+        magnitudeSum += Math.abs(value);
         doubleMin = Double.compare(value, doubleMin) < 0 ? value : doubleMin;
         doubleMax = Double.compare(value, doubleMax) > 0 ? value : doubleMax;
     }

@@ -135,6 +135,7 @@ class BlockQueriesTest {
                 .isEqualTo(ColumnAggregate.newBuilder()
                         .setValueCount(3)
                         .setDoubleSum(8)
+                        .setDoubleMagnitudeSum(8)
                         .setDoubleMin(1)
                         .setDoubleMax(5)
                         .build());

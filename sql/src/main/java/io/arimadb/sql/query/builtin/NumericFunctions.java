@@ -25,7 +25,7 @@ final class NumericFunctions {
 
     private NumericFunctions() {}
 
-    /** Returns the decimal that {@code value} stands for, without binary error: 0.29 * 100 gives 29, not 28.999... */
+    /** Returns the decimal that {@code value} stands for, without binary error. */
     static BigDecimal toDecimal(double value) {
         if (!Double.isFinite(value)) {
             throw new ArimadbException(

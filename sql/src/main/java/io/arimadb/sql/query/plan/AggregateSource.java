@@ -82,7 +82,12 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
                     ? null
                     : switch (functionName) {
                         case "sum" -> getCheckedSum(column, columnType == ColumnType.REAL);
-                        case "avg" -> getCheckedSum(column, false).doubleValue() / column.valueCount();
+                        case "avg" -> {
+                            double sum = getCheckedSum(column, false).doubleValue();
+                            yield isDeclaredNumeric
+                                    ? FloatFunctions.divideDecimals(sum, (double) column.valueCount())
+                                    : sum / column.valueCount();
+                        }
                         // A scan accepts dates and timestamps in their stored form.
                         case "min" -> column.min();
                         default -> column.max();

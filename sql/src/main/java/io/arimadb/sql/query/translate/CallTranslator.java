@@ -262,6 +262,15 @@ final class CallTranslator {
             arguments.replaceAll(argument -> argument.type().hasIntervals() ? markWithText(argument) : argument);
         }
         Call resolved = Call.resolveCall(name, arguments);
+        Optional<Node> condition = call.findNode(call.hasClass("WINDOW") ? "filter_expr" : "filter");
+        String filter = "";
+        if (condition.isPresent()) {
+            String conditionSql = ExpressionTranslator.translateCondition(condition.get(), "FILTER", scope);
+            filter = " FILTER (WHERE " + conditionSql + ")";
+            if (!condition.get().containsMatch(node -> BuiltInFunctions.isVolatile(node) || node.isQuery())) {
+                resolved = guardArguments(resolved, call.getArguments(), conditionSql);
+            }
+        }
         boolean isDistinct = call.isTrue("distinct");
         if (isDistinct && call.hasClass("WINDOW")) {
             throw Errors.createUnsupportedError("DISTINCT in a window function");
@@ -292,16 +301,27 @@ final class CallTranslator {
             // here.
             keys.add(resolved.arguments().getFirst().sql());
         }
-        String filter = call.findNode(call.hasClass("WINDOW") ? "filter_expr" : "filter")
-                .map(condition ->
-                        " FILTER (WHERE " + ExpressionTranslator.translateCondition(condition, "FILTER", scope) + ")")
-                .orElse("");
         return resolved.toExpr(new Call.Clauses(
                 isDistinct ? "DISTINCT " : "",
                 keys.isEmpty() || (isDistinct && resolved.type().isNumber())
                         ? ""
                         : " ORDER BY " + String.join(", ", keys),
                 filter + (call.hasClass("WINDOW") ? WindowTranslator.translateWindow(call, scope) : "")));
+    }
+
+    /** DuckDB computes the arguments of an aggregate also for the rows that its FILTER rejects, where they may fail. */
+    private static Call guardArguments(Call call, List<Node> argumentNodes, String conditionSql) {
+        List<Expr> arguments = new ArrayList<>(call.arguments());
+        for (int index = 0; index < argumentNodes.size(); index++) {
+            Node node = argumentNodes.get(index);
+            Expr argument = arguments.get(index);
+            if (!node.hasClass("COLUMN_REF") && ExpressionTranslator.readsColumn(node)) {
+                arguments.set(
+                        index,
+                        Expr.of("(CASE WHEN %s THEN %s END)".formatted(conditionSql, argument.sql()), argument.type()));
+            }
+        }
+        return new Call(call.template(), arguments, call.parameterCount(), call.type());
     }
 
     /** DuckDB merges windows whose arguments are equal, as 1 month and 30 days are. It cannot fold this marker away. */

@@ -188,7 +188,7 @@ final class ExpressionTranslator {
         };
     }
 
-    private static boolean readsColumn(Node expression) {
+    static boolean readsColumn(Node expression) {
         return containsOutsideSubqueries(
                 expression, node -> node.hasClass("COLUMN_REF") && !BuiltInFunctions.isKeywordFunction(node));
     }

@@ -22,6 +22,9 @@ final class FloatOperators {
                 || !(resultType.isFloat() || resultType.pgType() == PgType.NUMERIC)) {
             return signature.template();
         }
+        if (resultType.pgType() == PgType.NUMERIC) {
+            return "java_%s_decimals({0}, {1})".formatted(function);
+        }
         String checked = "java_%s_doubles({0}, {1})".formatted(function);
         if (resultType.pgType() == PgType.FLOAT4) {
             return "java_round_to_real(" + checked + ")";

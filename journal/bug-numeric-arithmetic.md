@@ -1,0 +1,41 @@
+# Arithmetic on stored numerics had binary errors
+
+K17, with no script, and the check of the epoch in the notes for `sql_small_silent_differences`. Found by models that compared
+queries with PostgreSQL. One part is open.
+
+## Symptom
+
+The rounded difference of two meter totals differed from PostgreSQL's at ties. `price * 3 = 0.3` was false. `floor(extract(epoch
+...) / 86400)` was the next day in its last microsecond. `sum(12 / v) FILTER (WHERE v <> 0)` failed with 22012.
+
+## Cause
+
+A numeric of unknown scale is a double, and its operators were binary. Rounding first cut the value to 15 digits, which cannot
+repair a cancellation and damages a value that has 16. DuckDB computes an aggregate's arguments before its FILTER.
+
+## Fix
+
+The four operators compute on the shortest decimals of their operands. A sum is compensated, on the workers too, and rounded to
+the 15th digit of the sum of its absolute values. Rounding now moves a value to 15 digits only if that is at most one unit in the
+last place away. A computed argument is evaluated only where its FILTER holds, unless the filter is volatile or has a subquery.
+
+Open: a division in a subquery that a CASE guards, or in the select list of an inner query whose result an outer query filters,
+can still fail with 22012. It gives an error, never a wrong result. A stored numeric also keeps its documented limit of 15 digits.
+
+## Test
+
+`NumericArithmeticTest`. Its `caseGuardsADivisionInASubquery` is expected to fail.
+
+## Cost
+
+Each operator on such a numeric is a Java call with decimal arithmetic, and the argument of `sum` is evaluated four times instead
+of twice. On 3e6 rows and a loaded machine, three runs each,
+`sum(n * 1.1)` went from 0.7 to 1.1 s to 2.9 to 3.0 s, and a grouped `sum(n)` from 0.6 to 0.7 s to 1.0 to 1.4 s. A sum on the workers
+did not change measurably.
+`stddev` and `variance` of integers and numerics have 15 digits.
+
+## Failed or rejected attempts
+
+Rejected on paper for the subquery: passing each outer column as `CASE WHEN guard THEN column END` makes DuckDB evaluate the
+subquery on NULL for the guarded rows, and `12 / coalesce(v, 0)` would then fail where it works today. DuckDB decorrelates every
+subquery, and has no per-row evaluation to fall back on.

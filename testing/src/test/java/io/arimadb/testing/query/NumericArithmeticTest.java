@@ -1,0 +1,75 @@
+package io.arimadb.testing.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.arimadb.testing.PostgresServer;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Compares arithmetic on stored numerics with PostgreSQL's. The results are text, so that no tolerance applies. */
+class NumericArithmeticTest {
+    private static ServerPair servers;
+
+    @BeforeAll
+    static void loadTable() throws SQLException {
+        assumeTrue(PostgresServer.isInstalled());
+        servers = new ServerPair();
+        Random random = new Random(1);
+        servers.executeOnBoth("CREATE TABLE meter_totals (ts bigint, total numeric, balance numeric, units integer)");
+        servers.executeOnBoth(IntStream.range(0, 2000)
+                .mapToObj(index -> "(%d, %s, %s, %d)"
+                        .formatted(
+                                index,
+                                BigDecimal.valueOf(98_765_000 + 1000L * index + random.nextInt(1000), 3),
+                                BigDecimal.valueOf(random.nextInt(-100_000, 100_000), 2),
+                                random.nextInt(5)))
+                .collect(Collectors.joining(",", "INSERT INTO meter_totals VALUES ", "")));
+    }
+
+    @AfterAll
+    static void dropTable() throws SQLException {
+        if (servers != null) {
+            servers.executeOnBoth("DROP TABLE IF EXISTS meter_totals");
+            servers.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT round(total - lag(total) OVER (ORDER BY ts), 2)::text FROM meter_totals ORDER BY ts",
+                "SELECT round((total - 98765) * 1.1, 3)::text, floor((total - 98765) * 100)::text FROM meter_totals ORDER BY ts",
+                "SELECT (balance * 3)::float8::text, (balance / 8 + 0.1)::float8::text FROM meter_totals ORDER BY ts",
+                "SELECT sum(balance)::float8::text, sum(total)::float8::text, avg(balance)::float8::text FROM meter_totals",
+                "SELECT sum(balance)::float8::text, round(avg(balance), 2)::text FROM meter_totals GROUP BY ts / 4 ORDER BY ts / 4",
+                "SELECT (sum(balance) OVER (ORDER BY ts))::float8::text FROM meter_totals ORDER BY ts",
+                "SELECT sum(DISTINCT balance)::float8::text, sum(abs(balance) * units)::float8::text FROM meter_totals",
+                "SELECT round(var_pop(units), 1)::text FROM meter_totals GROUP BY ts / 4 ORDER BY ts / 4",
+                "SELECT sum(x)::text, avg(x)::text FROM (VALUES (1::numeric), ('Infinity')) v(x)",
+                "SELECT floor(log(1000.0))::text, floor(extract(epoch FROM timestamp '2024-03-01 23:59:59.999999') / 86400)::text",
+                "SELECT sum(12 / units) FILTER (WHERE units <> 0), count(DISTINCT 12 / units) FILTER (WHERE units > 1) FROM meter_totals",
+                "SELECT sum(12 / units) FILTER (WHERE units <> 0) OVER (ORDER BY ts) FROM meter_totals ORDER BY ts"
+            })
+    void matchesPostgres(String sql) {
+        ServerPair.Comparison comparison = servers.compareQuery(sql);
+
+        assertThat(comparison.expected().isSuccess()).isTrue();
+        assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-numeric-arithmetic.md", withExceptions = AssertionError.class)
+    void caseGuardsADivisionInASubquery() {
+        matchesPostgres("SELECT CASE WHEN units <> 0 THEN (SELECT 12 / units) END FROM meter_totals ORDER BY ts");
+    }
+}
