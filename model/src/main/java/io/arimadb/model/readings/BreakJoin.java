@@ -18,15 +18,18 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
     /** A difference between the two sides' means below 10 standard deviations could be that of a stationary series. */
     private static final double MIN_SQUARED_JUMP = 100;
 
-    /** The share of the variation that lines must explain on two long sides. They explain little of a daily cycle. */
+    /** The share of the variation that lines must explain on two usable sides. They explain little of a daily cycle. */
     private static final double MIN_TREND_SHARE = 0.5;
 
-    /** That share if a side is short, where the trend is the only evidence for a shift. */
+    /** That share if a side is not usable, unless the trend also predicts the jump. */
     private static final double MIN_SOLE_TREND_SHARE = 0.9;
 
-    static BreakJoin create(BreakSide before, BreakSide after, GapFill fill) {
+    private static final double MAX_PREDICTION_RATIO = 3;
+
+    /** @param gridStepCount from the last reading before the outage to the first after it */
+    static BreakJoin create(BreakSide before, BreakSide after, long gridStepCount, GapFill fill) {
         List<BreakSide> sides = Stream.of(before, after)
-                .filter(side -> side.isLong() || !(before.isLong() || after.isLong()))
+                .filter(side -> side.isUsable() || !(before.isUsable() || after.isUsable()))
                 .toList();
         Trend near = sides.stream().map(BreakSide::near).reduce(Trend.EMPTY, Trend::add);
         Trend wide = sides.stream().map(BreakSide::wide).reduce(Trend.EMPTY, Trend::add);
@@ -34,7 +37,13 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
                         .mapToDouble(side -> side.wide().getExplainedSumOfSquares())
                         .sum()
                 / wide.values().sumOfSquares();
-        boolean isTrending = trendShare > (before.isLong() && after.isLong() ? MIN_TREND_SHARE : MIN_SOLE_TREND_SHARE);
+        double jump = averageFinite(IntStream.range(0, fill.getPeriod())
+                .mapToDouble(phase -> after.means()[phase] - before.means()[phase])
+                .toArray());
+        double predictionRatio = jump / (wide.getSlope() * (double) gridStepCount);
+        boolean isConfirmed = (before.isUsable() && after.isUsable())
+                || (predictionRatio > 1 / MAX_PREDICTION_RATIO && predictionRatio < MAX_PREDICTION_RATIO);
+        boolean isTrending = trendShare > (isConfirmed ? MIN_TREND_SHARE : MIN_SOLE_TREND_SHARE);
         boolean showsLevels = before.showsLevel() && after.showsLevel();
         boolean changesSeason = fill.seasons().isDifferenced();
 
@@ -44,9 +53,6 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
                 && isLarge(slopeJump, before.steps().add(after.steps()).getVariance())) {
             return new BreakJoin(after, true, changesSeason, after.near().getSlope(), slopeJump);
         }
-        double jump = averageFinite(IntStream.range(0, fill.getPeriod())
-                .mapToDouble(phase -> after.means()[phase] - before.means()[phase])
-                .toArray());
         double wideVariance = Math.max(
                 before.wide().values().getVariance(), after.wide().values().getVariance());
         boolean changesLevel =

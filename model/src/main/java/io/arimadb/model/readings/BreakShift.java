@@ -67,9 +67,13 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
 
     /** Appends one shift for each break of {@code outage} to {@code shifts}, which descend in time. */
     private static void addOutageShifts(List<Break> outage, TimeGrid grid, GapFill fill, List<BreakShift> shifts) {
-        BreakJoin join = BreakJoin.create(outage.getFirst().before, outage.getLast().after, fill);
         BreakShift later = shifts.isEmpty() ? null : shifts.getLast();
         long endIndex = grid.getIndex(outage.getLast().nextKey);
+        BreakJoin join = BreakJoin.create(
+                outage.getFirst().before,
+                outage.getLast().after,
+                endIndex - grid.getIndex(outage.getFirst().lastKey),
+                fill);
         long omittedCount = 0;
         for (Break next : outage.reversed()) {
             long missingCount = grid.countMissing(next.lastKey, next.nextKey);

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
  * @param means for each phase of the season, the mean of the near readings, or NaN
  * @param distances for each phase, their mean distance from the break in steps of the grid
  * @param steps the variation of the change in each step, measured between near readings of one phase
- * @param isLong whether the readings are enough to decide a shift. Otherwise they may be stray readings of an outage
+ * @param isLong whether the readings end an outage. Otherwise they belong to it, unless the series starts or ends with them
+ * @param isUsable whether the readings are enough to decide a shift. Fewer may be stray ones
  */
-record BreakSide(double[] means, double[] distances, Trend near, Trend wide, Variation steps, boolean isLong) {
+record BreakSide(
+        double[] means, double[] distances, Trend near, Trend wide, Variation steps, boolean isLong, boolean isUsable) {
     private static final int MIN_WIDE_COUNT = 256;
-    private static final int MIN_LONG_COUNT = 16;
+    private static final int MIN_USABLE_COUNT = 16;
 
     /** A sum of squared deviations. */
     record Variation(double sumOfSquares, long degreesOfFreedom) {
@@ -124,12 +126,13 @@ record BreakSide(double[] means, double[] distances, Trend near, Trend wide, Var
                 Trend.of(near),
                 Trend.of(wide),
                 Variation.of(steps),
-                count >= Math.max(MIN_LONG_COUNT, fill.getBreakLength() * 3 / 4));
+                count >= Math.max(MIN_USABLE_COUNT, fill.getBreakLength() * 3 / 4),
+                count >= MIN_USABLE_COUNT);
     }
 
     /** Returns whether the side shows the level of the series, which the constant readings of a stuck meter do not. */
     boolean showsLevel() {
-        return isLong && wide.values.sumOfSquares > 0;
+        return isUsable && wide.values.sumOfSquares > 0;
     }
 
     private static List<PairedStatsAccumulator> createPhases(GapFill fill) {

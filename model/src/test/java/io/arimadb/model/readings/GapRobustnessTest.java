@@ -140,6 +140,30 @@ class GapRobustnessTest {
                 .isCloseTo(1, within(0.1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"6000, 150", "150, 6000", "6000, 20", "6000, 3"})
+    void driftIsJoinedBesideAShortEndOfTheSeries(int countBefore, int countAfter) {
+        for (int seed = 1; seed <= 8; seed++) {
+            double[] steps = simulateArma(countBefore + 8000 + countAfter, seed, List.of(), List.of());
+            double[] values = integrateValues(
+                    Arrays.stream(steps).map(step -> step + 0.15).toArray());
+            Arrays.fill(values, countBefore, countBefore + 8000, Double.NaN);
+
+            assertThat(fitOrder(values, "(1,1,0)").coefficients()[0])
+                    .as("seed %d", seed)
+                    .isCloseTo(0.02, within(0.06));
+        }
+    }
+
+    @Test
+    void meanIsTheLevelOfThreeDaysAfterAJump() {
+        double[] values = generateLoad(OUTAGE_START + OUTAGE_LENGTH + 144, 1);
+        Arrays.setAll(values, row -> values[row] + (row < OUTAGE_START ? 0 : 60_000));
+        Arrays.fill(values, OUTAGE_START, OUTAGE_START + OUTAGE_LENGTH, Double.NaN);
+
+        assertThat(fitOrder(values, "(2,0,0)").getMean()).isCloseTo(90_000, within(1000.0));
+    }
+
     @Test
     void stuckMeterBeforeAnOutageShiftsNoReading() {
         double[] values = generateLoad(YEAR_LENGTH, 1);
