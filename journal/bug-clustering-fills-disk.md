@@ -17,7 +17,9 @@ Workers refuse a sorted block, its copies and a merged block beyond 80% of the b
 abandoned, and backs off with jitter, so that competing tables take turns.
 
 Two kinds of merge may use the reserve, since they are how a full disk gets space back: the rewrite of one block without its deleted
-rows, and a merge that at least halves its sources.
+rows, and a merge that at least halves its sources. The first version delayed all of a
+table's merges after a refusal, so a DELETE on a full disk could free nothing for an hour. Rewrites now have their own delay
+(`CompactionSizeTest.nearlyFullDiskTakesOnlyTheMergesThatFreeSpace`).
 
 ## Tests
 

@@ -59,6 +59,7 @@ final class TableCompactor implements AutoCloseable {
     private final CompactionBackoff failedMoves;
     private final CompactionBackoff failedPlans;
     private final CompactionBackoff failedMerges;
+    private final CompactionBackoff failedRewrites;
     private final LoadTracker loads;
     /** By table id, when its clustering began to wait for searches. */
     private final Map<Long, Long> yieldStartNanos;
@@ -105,6 +106,7 @@ final class TableCompactor implements AutoCloseable {
         failedMoves = createBackoff();
         failedPlans = createBackoff();
         failedMerges = createBackoff();
+        failedRewrites = createBackoff();
     }
 
     /** Starts compacting the tables that may need it, without waiting. Returns whether some had to be left out. */
@@ -114,7 +116,7 @@ final class TableCompactor implements AutoCloseable {
         }
 
         CatalogState state = context.catalog().getLocalState();
-        List.of(failedClusterings, failedMoves, failedPlans, failedMerges)
+        List.of(failedClusterings, failedMoves, failedPlans, failedMerges, failedRewrites)
                 .forEach(backoff -> backoff.removeDroppedTables(state));
         List<TableSnapshot> tables = state.getTables().stream()
                 .filter(table -> recheckNanos.getOrDefault(table, Long.MIN_VALUE)
@@ -190,14 +192,22 @@ final class TableCompactor implements AutoCloseable {
         if (isRequested) {
             run.releaseSearches();
         }
+        // A refused merge of small blocks must not delay the rewrites that free the space of deleted rows.
+        boolean onlyRewrites = failedMerges.isDelayed(table);
         MergePlanner merges = new MergePlanner(
                 state.getChunkRows(),
                 context.listWritableWorkers().size(),
-                planner.map(ClusteringPlanner::getMergeableBlocks).orElse(table.getBlocks()),
+                onlyRewrites
+                        ? List.of()
+                        : planner.map(ClusteringPlanner::getMergeableBlocks).orElse(table.getBlocks()),
                 planner.isEmpty() || needsClustering,
                 planner.map(ClusteringPlanner::countDeletedBaseRows).orElse(Map.of()));
         if (merges.chooseGroups(table, _ -> true).isEmpty()) {
-            if (!isDeferred && !needsClustering && !failedPlans.isDelayed(table) && !failedMoves.isDelayed(table)) {
+            if (!isDeferred
+                    && !onlyRewrites
+                    && !needsClustering
+                    && !failedPlans.isDelayed(table)
+                    && !failedMoves.isDelayed(table)) {
                 boolean canRebalance = table.getBlocks().size()
                         >= Rebalancer.MIN_RANGES_PER_WORKER
                                 * context.listWritableWorkers().size();
@@ -209,7 +219,7 @@ final class TableCompactor implements AutoCloseable {
         return !merges.chooseGroups(table, block -> merger.isReadable(table, block))
                         .isEmpty()
                 && runCompaction(
-                        failedMerges,
+                        onlyRewrites ? failedRewrites : failedMerges,
                         table,
                         (transactionId, base) -> merger.mergeGroups(
                                 transactionId,

@@ -7,6 +7,8 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Tables that are loaded meter after meter with a repeated text, which compresses far less in time order. */
@@ -59,6 +62,29 @@ class CompactionSizeTest extends MaintenanceTestBase {
         assertThat(getTable().getBlocks()).hasSizeBetween(2, 63);
         assertThat(getTable().sumStoredRows()).isEqualTo(64 * 256);
         assertThat(getTable().sumStoredBytes()).isLessThan(5 << 20);
+    }
+
+    @Test
+    void nearlyFullDiskTakesOnlyTheMergesThatFreeSpace() throws IOException {
+        startCluster(1, 1);
+        Random random = new Random(1);
+        for (int index = 0; index < 8; index++) {
+            long firstKey = (long) index << 32;
+            commit(transaction -> writeKeys(transaction, random.longs(2000, firstKey, firstKey + (1L << 32))));
+        }
+        cluster.stopWorker(1);
+        cluster.startWorker(1, getTable().sumStoredBytes() * 9 / 4);
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        assertThat(getTable().getBlocks()).hasSize(8);
+
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(0, 1L << 31))));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        assertThat(getTable().tombstones().asList()).isEmpty();
+
+        LongStream.range(-16, 0).forEach(key -> insertKeys(key, key));
+        advanceClock(CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(2));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        assertThat(getTable().getBlocks()).hasSizeLessThan(16);
     }
 
     @Test
