@@ -93,6 +93,28 @@ class RollbackTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void survivorOfFiveReplacesEmptyAndLaterDisks() throws IOException {
+        startCluster(5);
+        createUser(0, "kept");
+        assertUserExists("kept", 0, 1, 2, 3, 4);
+        cluster.stopNodes(0);
+        createUser(1, "lost");
+        assertUserExists("lost", 1, 2, 3, 4);
+        cluster.stopNodes(1, 2, 3, 4);
+        cluster.eraseDisk(1);
+        cluster.eraseDisk(3);
+
+        recoverCatalog(0);
+        cluster.startNodes(0, 1, 2);
+        createUser(1, "recovered");
+        cluster.startNodes(3, 4);
+
+        assertUserExists("kept", 0, 1, 2, 3, 4);
+        assertUserExists("recovered", 0, 1, 2, 3, 4);
+        assertThat(cluster.getCatalog(4).read().findUser("lost")).isEmpty();
+    }
+
+    @Test
     void recoveryRefusesADirectoryWithoutACatalog() {
         assertThatThrownBy(() -> OfflineRecovery.open(directory)).hasMessageContaining("holds no catalog");
     }
