@@ -18,3 +18,8 @@ Only `NoSuchFileException` means absent.
 
 **Other options.** Ratis's reader could not be kept, since it throws a plain `IOException` both for `EIO` and for some kinds of
 damage.
+
+**A second cause.** The case then passed with one failed `open`, but its variant `limit` still lost the log after 10 restarts.
+Ratis takes a failed listing of its only storage directory for a new installation, and formats it. It now has a second directory,
+which never exists, and so fails instead (`StoredLogTest.ratisDoesNotFormatADirectoryThatItCannotList`). Ratis still takes a
+failed `stat` of its term file for that file's absence.

@@ -50,9 +50,13 @@ final class DiskHistoryStore {
         }
     }
 
-    /** Returns the last commit that a stopped coordinator saved; nothing if its file is absent or damaged. */
+    /**
+     * Returns the last commit that a stopped coordinator saved. Returns nothing if its file is absent or damaged, or if it is
+     * the only coordinator, whose entries no other leader can have discarded.
+     */
     static Optional<CatalogPosition> readPosition(Path file) throws IOException {
         return FORMAT.findMessage(file)
+                .filter(stored -> stored.getHistory().getBootCountsCount() > 1)
                 .map(StoredDiskHistory::getPosition)
                 .filter(position -> position.getIncarnation() != 0);
     }

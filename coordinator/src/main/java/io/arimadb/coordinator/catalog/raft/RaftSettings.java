@@ -42,7 +42,13 @@ final class RaftSettings {
 
     static RaftProperties createProperties(Path storageDirectory, Duration maxElectionTimeout) {
         RaftProperties properties = new RaftProperties();
-        RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+        // Given only one directory, Ratis takes a failure to list it for a new one, and erases it. The second never
+        // exists.
+        RaftServerConfigKeys.setStorageDir(
+                properties,
+                List.of(
+                        storageDirectory.toFile(),
+                        storageDirectory.resolve("unused").toFile()));
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
         configureElections(properties, maxElectionTimeout);
         configureLog(properties);

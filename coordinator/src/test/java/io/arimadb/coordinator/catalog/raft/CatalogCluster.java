@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.coordinator.config.CoordinatorConfig;
@@ -20,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Raft catalogs in one JVM, on real sockets and directories, with a pausable link for each direction of calls. */
 final class CatalogCluster implements AutoCloseable {
@@ -162,12 +162,12 @@ final class CatalogCluster implements AutoCloseable {
         }
     }
 
-    List<Path> listFiles(int id, String namePrefix) throws IOException {
-        try (Stream<Path> files = Files.walk(getDataDirectory(id))) {
-            return files.filter(file -> Files.isRegularFile(file)
-                            && file.getFileName().toString().startsWith(namePrefix))
-                    .toList();
-        }
+    /** Tolerates the temporary files of a running node, on which {@link Files#walk} fails if they vanish. */
+    List<Path> listFiles(int id, String namePrefix) {
+        return Streams.stream(MoreFiles.fileTraverser().depthFirstPreOrder(getDataDirectory(id)))
+                .filter(file -> Files.isRegularFile(file)
+                        && file.getFileName().toString().startsWith(namePrefix))
+                .toList();
     }
 
     @Override

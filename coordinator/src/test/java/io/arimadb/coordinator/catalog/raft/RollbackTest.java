@@ -115,6 +115,23 @@ class RollbackTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void recoveryKeepsEveryEntryOfASingleCoordinator() throws IOException {
+        startCluster(1);
+        cluster.stopNodes(0);
+        Map<Path, byte[]> earlierHistory = cluster.copyFile(0, "disk-history");
+        cluster.startNodes(0);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0);
+        CatalogCluster.restoreFiles(earlierHistory);
+
+        try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(0))) {
+            assertThat(recovery.getSurvivingStates())
+                    .singleElement()
+                    .matches(state -> state.findUser("acknowledged").isPresent());
+        }
+    }
+
+    @Test
     void recoveryRefusesADirectoryWithoutACatalog() {
         assertThatThrownBy(() -> OfflineRecovery.open(directory)).hasMessageContaining("holds no catalog");
     }

@@ -16,6 +16,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.StorageImplUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,19 @@ class StoredLogTest {
         assertThatThrownBy(() -> SnapshotFiles.FORMAT.findMessage(
                         files.getSnapshotDirectory().resolve("snapshot.1_1")))
                 .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void ratisDoesNotFormatADirectoryThatItCannotList() {
+        // File.listFiles returns null for a missing directory as for any failure.
+        Path unlisted = directory.resolve("unlisted");
+
+        assertThatThrownBy(() -> StorageImplUtils.initRaftStorage(
+                        CatalogFiles.GROUP_ID.getUuid().toString(),
+                        RaftStorage.StartupOption.RECOVER,
+                        RaftSettings.createProperties(unlisted, RaftSettings.MAX_ELECTION_TIMEOUT)))
+                .isInstanceOf(IOException.class);
+        assertThat(unlisted).doesNotExist();
     }
 
     @Test
