@@ -35,5 +35,10 @@ On the demand of Victoria and Great Britain, `(1,0,1)(1,0,0)[48]` over 336 steps
 ## Still open
 
 A weekly MA term repeats the jump between two feeders at the same time of later weeks. The first four steps use the origins of all phases, so
-step 1 at exactly that time is too narrow: from Monday 00:00, the worst group of `(2,0,1)(1,0,1)[48](0,1,1)[336]` covered 38.5%. No fix for those steps was
-attempted. `WeekdayCoverageTest.intervalsCoverTheEchoOfAJump` shows it. As the echo decays, that order also covers up to 100% of a feeder over 336 steps.
+step 1 at exactly that time is too narrow: from Monday 00:00, the worst group of `(2,0,1)(1,0,1)[48](0,1,1)[336]` covered 38.5%. As the echo decays,
+that order also covers up to 100% of a feeder over 336 steps. The two expected failures of `WeekdayCoverageTest` show both.
+
+- Giving the first four steps the week's bias raised the worst group from 31.9 to 88.9% on seeds 1 and 2, but made step 1 of `(2,1,2)` cover 96.6% instead of 94.7%.
+- Doing so only for orders with a weekly term gave 87.7% on seeds 11 to 14. It widened their 48 steps, though: one feeder of `RecentVarianceTest` covered 99.0%, above its limit of 98%.
+
+Both treat the echo as constant. A bias that decays with the MA root is untried.

@@ -63,9 +63,31 @@ class WeekdayCoverageTest {
         FittedModel model = fitSequential(VALUES, "(2,0,1)(1,0,1)[48](0,1,1)[336]");
 
         assertThat(listOrigins(0)
-                        .mapToDouble(origin -> computeCoverage(model, Arrays.copyOf(VALUES, origin + 1), 1))
+                        .mapToDouble(origin -> {
+                            Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(
+                                    model, toTimedSeries(Arrays.copyOf(VALUES, origin), 1), 1, 0.95);
+                            ForecastStep step = forecast.recentVariance()
+                                    .scaleIntervals(forecast.steps(), 0.95)
+                                    .getFirst();
+                            return VALUES[origin] >= step.lowerBound() && VALUES[origin] <= step.upperBound() ? 1 : 0;
+                        })
                         .average())
                 .hasValueCloseTo(0.95, within(0.05));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-weekly-coverage.md", withExceptions = AssertionError.class)
+    void intervalsShrinkWithTheEchoOfAJump() {
+        FittedModel model = fitSequential(VALUES, "(2,0,1)(1,0,1)[48](0,1,1)[336]");
+        TimedSeries series = toTimedSeries(VALUES, 1);
+        Backtest backtest = new Backtest(WEEK_ROW_COUNT, FEEDER_WEEK_COUNT - SETTLING_WEEK_COUNT, 0.95, 0);
+
+        for (int week = SETTLING_WEEK_COUNT; week < FEEDER_COUNT * FEEDER_WEEK_COUNT; week += FEEDER_WEEK_COUNT) {
+            assertThat(backtest.run(model, series, week * WEEK_ROW_COUNT, VarianceMode.RECENT)
+                            .coverage())
+                    .as("from week %d", week)
+                    .isBetween(0.92, 0.98);
+        }
     }
 
     private static IntStream listOrigins(int weekOffset) {
