@@ -9,8 +9,11 @@ An aborted DELETE and INSERT in the same position lost 500 rows.
 **Cause.** `recover` replayed the whole log, committed or not.
 
 **Fix.** `UncommittedTail` examines the entries after the last commit that `disk-history` has saved. If no worker has seen a later term,
-no leader can have discarded them, and all are kept. Otherwise the recovery takes the latest of their states with the fewest missing
-blocks. It also ends before a deletion that nothing proves: one whose blocks still exist, and that no stored block follows.
+no leader can have discarded them, and all are kept. Otherwise the recovery ends before an entry that replaces stored rows by missing
+blocks. It also leaves out final entries that nothing proves: insertions of missing blocks, and deletions whose blocks still exist.
+
+The first attempt took the state with the fewest missing blocks. `RecoveryTest` showed that this is wrong for an old backup: a committed
+block that was later compacted is missing too, and the stored insertions after it were lost.
 
 Two other designs were rejected without being built. Stopping at the saved commit would lose a follower's last second of acknowledged
 loads. Retaining aborted blocks would keep the tables readable, but would apply a DROP that never happened, and then delete its blocks.

@@ -1,10 +1,12 @@
 package io.arimadb.coordinator.recovery;
 
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Decides how much a recovery keeps of the entries that the survivor does not know to be committed. They may have been
@@ -20,28 +22,38 @@ public final class UncommittedTail {
         if (survey.latestPosition().getTerm() <= last.getLineage().position().getTerm()) {
             return last;
         }
-        List<Long> missingCounts =
-                states.stream().map(state -> countMissingBlocks(state, survey)).toList();
-        long minMissingCount = Collections.min(missingCounts);
-        int chosenIndex = missingCounts.lastIndexOf(minMissingCount);
-        // Nothing shows that a deletion has committed while its blocks exist and no stored block follows it. It can be
-        // repeated.
-        for (int index = chosenIndex; index > 0 && !addsBlocks(states.get(index - 1), states.get(index)); index--) {
-            if (missingCounts.get(index - 1) == minMissingCount
-                    && changesRows(states.get(index - 1), states.get(index))) {
-                chosenIndex = index - 1;
+        long[] missingCounts = states.stream()
+                .mapToLong(state -> countMissingRows(state, survey))
+                .toArray();
+        // A missing block may also have been committed and later compacted. It ends the log only if it would replace
+        // stored rows.
+        int chosenIndex = IntStream.range(0, states.size() - 1)
+                .filter(index -> missingCounts[index + 1] > missingCounts[index]
+                        && removesRows(states.get(index), states.get(index + 1)))
+                .findFirst()
+                .orElse(states.size() - 1);
+        for (int index = chosenIndex - 1; index >= 0; index--) {
+            long increase = missingCounts[index + 1] - missingCounts[index];
+            // New blocks that are stored, or old ones that were released, show that this entry and the earlier ones
+            // committed.
+            if (increase < 0 || (increase == 0 && addsBlocks(states.get(index), states.get(index + 1)))) {
+                break;
+            }
+            if (increase > 0 || removesRows(states.get(index), states.get(index + 1))) {
+                chosenIndex = index;
             }
         }
         return states.get(chosenIndex);
     }
 
     /** A block counts only if one of its replicas has answered. */
-    private static long countMissingBlocks(CatalogState state, WorkerSurvey survey) {
+    private static long countMissingRows(CatalogState state, WorkerSurvey survey) {
         return state.getTables().stream()
-                .flatMap(table -> table.blocksById().keySet().stream())
-                .filter(blockId -> !survey.storedBlockIds().contains(blockId)
-                        && !Collections.disjoint(state.getReplicas(blockId), survey.workerIds()))
-                .count();
+                .flatMap(table -> table.getBlocks().stream())
+                .filter(block -> !survey.storedBlockIds().contains(block.id())
+                        && !Collections.disjoint(state.getReplicas(block.id()), survey.workerIds()))
+                .mapToLong(BlockEntry::rowCount)
+                .sum();
     }
 
     private static boolean addsBlocks(CatalogState previous, CatalogState next) {
@@ -53,10 +65,15 @@ public final class UncommittedTail {
                         .orElse(!table.getBlocks().isEmpty()));
     }
 
-    private static boolean changesRows(CatalogState previous, CatalogState next) {
+    private static boolean removesRows(CatalogState previous, CatalogState next) {
         return previous.getTables().stream()
                 .anyMatch(table -> findSameTable(next, table)
-                        .map(later -> later.version() != table.version())
+                        .map(later -> !later.blocksById()
+                                        .keySet()
+                                        .containsAll(table.blocksById().keySet())
+                                || !later.tombstones()
+                                        .asList()
+                                        .equals(table.tombstones().asList()))
                         .orElse(true));
     }
 

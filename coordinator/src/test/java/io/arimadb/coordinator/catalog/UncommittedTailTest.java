@@ -43,8 +43,9 @@ class UncommittedTailTest {
                 ADMINISTRATOR,
                 TableStatements.deleteRange(getTable(), new KeyRange(0, 99)),
                 TableStatements.appendBlocks(getTable(), List.of(fixture.createBlock(0, 99)))));
+        BlockId laterId = recordState(() -> fixture.appendRows(TABLE, 200, 299));
 
-        assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId)).isEqualTo(1);
+        assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId, laterId)).isEqualTo(1);
         assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId, replacementId))
                 .isEqualTo(2);
     }
@@ -56,6 +57,14 @@ class UncommittedTailTest {
         assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
         assertThat(chooseIndex(LATER_TERM, 3)).isEqualTo(1);
         assertThat(chooseIndex(SAME_TERM, 1, committedId)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsAStoredInsertionAfterOneWhoseBlockIsMissing() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 100, 199));
+        BlockId insertedId = recordState(() -> fixture.appendRows(TABLE, 200, 299));
+
+        assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId)).isEqualTo(2);
     }
 
     @Test
