@@ -18,6 +18,9 @@ A FROM item gets a text copy of each interval column, and a correlated reference
 window gets a marker that depends on its text. `greatest` and `least` fold with the comparison operators. 0A000 refuses `@>`, `<@`
 and `&&` on interval arrays, and a correlated reference to an interval that is a USING column or one of several grouping keys.
 
+A model that tested this fix found two remnants, with `sql_correlated_interval_remnants`. `x.*` of an outer relation now uses the
+copy, and a reference to the only grouping key is refused if an aggregate of that query has a subquery.
+
 ## Test
 
 `queries.sql` of `DifferentialQueryTest`, `QueryExecutionTest.refusesWhatDuckDbWouldComputeDifferently`.

@@ -16,9 +16,12 @@ parser refused unsupported statements before any statement of the string ran, wh
 A refusal by the parser is raised when its statement is reached. A syntax error still stops the whole string, unless only
 savepoint commands precede it, since this parser also gives 42601 for some of PostgreSQL's grammar.
 
+A model that tested this fix found the same loss, in `clients_odbc_long_statement`, when the whole string was refused: for its length,
+its token count or a lack of memory. The savepoint commands at the start of such a string now run too.
+
 ## Test
 
-`ProtocolTest.runsTheSavepointBeforeARefusedStatement`.
+`ProtocolTest.runsTheSavepointBeforeARefusedStatement` and `runsTheSavepointBeforeAStringThatIsRefusedAsAWhole`.
 
 ## Cost
 

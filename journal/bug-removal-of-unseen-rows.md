@@ -26,6 +26,10 @@ A removal that is alone in its implicit transaction counts as executed at its co
 not checked. `CommitObserver` finds the version to which the commit applied, and the rows are counted again if they may differ.
 The extended protocol knows that the statement is alone because Sync is the next message.
 
+A model that tested this fix found, with `sql_second_delete_is_not_pinned`, that only the first removal of a table pinned its blocks.
+A pin does not keep later blocks, so the comparison of a second DELETE could fail with 40001. Each version that has new blocks in a
+removal's range now gets a pin (`TransactionTest.eachDeleteKeepsTheBlocksThatItHasRead`).
+
 ## Test
 
 `ConcurrentRemovalTest`, `TransactionTest.singleDeleteCountsTheRowsThatItsCommitRemoves`,

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.table;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -44,6 +45,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,10 @@ final class BlockTransaction implements Transaction {
     private @Nullable ReplicaVerifier verifier;
     /** Why rows that earlier statements appended are lost. Only a rollback to before those statements clears it. */
     private @Nullable ArimadbException writeFailure;
+
+    private int viewCount;
+    /** Whether the keys of a removal may depend on rows, so that it is valid only for the state that it has read. */
+    private boolean hasDependentRemoval;
 
     private int blockCount;
     private boolean isClosed;
@@ -213,12 +219,29 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized ReadView openView() {
         checkUsable();
+        viewCount++;
         pendingByTable.values().forEach(PendingRows::flush);
         ReadView view = createView(previewStatements());
         if (transactionId != null) {
             tables.getRegistrar().flushBlocks(transactionId);
         }
         return view;
+    }
+
+    @Override
+    public <T> T runOnOneSnapshot(Supplier<T> statement) {
+        boolean wasHeld = snapshot != null;
+        int earlierViewCount = viewCount;
+        holdSnapshot();
+        try {
+            return statement.get();
+        } finally {
+            hasDependentRemoval |= viewCount > earlierViewCount;
+            if (!wasHeld) {
+                requireNonNull(snapshot).pins().close();
+                snapshot = null;
+            }
+        }
     }
 
     @Override
@@ -299,7 +322,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized OptionalLong commitSingleRemoval() {
-        if (statements.isEmpty()) {
+        if (statements.isEmpty() || hasDependentRemoval) {
             commit();
             return OptionalLong.empty();
         }
@@ -448,13 +471,14 @@ final class BlockTransaction implements Transaction {
 
     /** Counts the rows that a committed DELETE has removed, unless they are those that it counted before. */
     private OptionalLong recountRows(Removals.Removal removal, CommitObserver observer) {
-        try (SnapshotView view = createView(catalog.getLocalState())) {
-            TableSnapshot table = observer.findPreviousVersion(removal.table())
-                    .orElseThrow(() -> new ArimadbException(
-                            ErrorCode.UNAVAILABLE, "this coordinator has skipped the version that it changed"));
-            return removal.findChangedKeys(table).isEmpty()
+        String tableName = removal.table().name();
+        try (SnapshotView view = createView(observer.findPreviousState(removal.table())
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNAVAILABLE, "this coordinator has skipped the version that it changed")))) {
+            return removal.findChangedKeys(view.getCatalogState().getTable(tableName))
+                            .isEmpty()
                     ? OptionalLong.empty()
-                    : OptionalLong.of(DeletionCounter.countRows(view.openReader(table, removal.keys())));
+                    : OptionalLong.of(DeletionCounter.countRows(view.openReader(tableName, removal.keys())));
         } catch (ArimadbException e) {
             throw new ArimadbException(
                     ErrorCode.OUTCOME_UNKNOWN,

@@ -26,14 +26,15 @@ final class CommitObserver implements Consumer<CatalogState> {
     }
 
     /**
-     * Returns the version before that of the commit, which has changed {@code table}. It is unknown if this coordinator
+     * Returns the state before the commit, which has changed {@code table}. It is unknown if this coordinator
      * skipped from an older version to a snapshot of the catalog.
      */
-    synchronized Optional<TableSnapshot> findPreviousVersion(TableSnapshot table) {
+    synchronized Optional<CatalogState> findPreviousState(TableSnapshot table) {
         return findVersion(stateBeforeCommit, table)
                 .filter(before -> findVersion(stateAfterCommit, table)
                         .filter(after -> after.version() == before.version() + 1)
-                        .isPresent());
+                        .isPresent())
+                .map(_ -> stateBeforeCommit);
     }
 
     private static Optional<TableSnapshot> findVersion(@Nullable CatalogState state, TableSnapshot table) {

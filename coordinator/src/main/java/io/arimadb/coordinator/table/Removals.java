@@ -20,7 +20,8 @@ final class Removals implements AutoCloseable {
     private final SnapshotPins pins;
     private final RowComparer comparer;
     private final List<Removal> removals = new ArrayList<>();
-    private final Map<Long, SnapshotPins.Reader> pinsByTableId = new HashMap<>();
+    private final List<SnapshotPins.Reader> readers = new ArrayList<>();
+    private final Map<Long, TableSnapshot> lastPinnedByTableId = new HashMap<>();
 
     /** The statements from {@code startIndex} to before {@code endIndex} remove the rows of {@code table} that have {@code keys}. */
     record Removal(TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
@@ -45,9 +46,7 @@ final class Removals implements AutoCloseable {
     /** Records statements that read the committed {@code state}. No other transaction can change an uncommitted {@code table}. */
     void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
         if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
-            pinsByTableId
-                    .computeIfAbsent(table.id(), _ -> pins.openReader(state))
-                    .addTable(table.id());
+            pinBlocks(state, state.getTable(table.name()), keys);
             removals.add(new Removal(state.getTable(table.name()), keys, startIndex, endIndex));
         }
     }
@@ -86,6 +85,7 @@ final class Removals implements AutoCloseable {
             if (table == null || table.id() != removal.table().id()) {
                 return false;
             }
+            pinBlocks(state, table, removal.keys());
             KeyRangeSet changedKeys = removal.findChangedKeys(table);
             if (!changedKeys.isEmpty() && !comparer.hasSameRows(removal.table(), table, changedKeys)) {
                 throw TableStatements.createConflictError(table.name());
@@ -96,8 +96,21 @@ final class Removals implements AutoCloseable {
         return hasLoggedConflict;
     }
 
+    /** A pin does not keep blocks that are written after it, so a later version can need its own. */
+    private void pinBlocks(CatalogState state, TableSnapshot table, KeyRangeSet keys) {
+        TableSnapshot pinned = lastPinnedByTableId.get(table.id());
+        if (pinned == null
+                || table.getBlocks().stream()
+                        .anyMatch(block -> keys.overlaps(block.keyRange())
+                                && !pinned.blocksById().containsKey(block.id()))) {
+            readers.add(pins.openReader(state));
+            readers.getLast().addTable(table.id());
+            lastPinnedByTableId.put(table.id(), table);
+        }
+    }
+
     @Override
     public void close() {
-        pinsByTableId.values().forEach(SnapshotPins.Reader::close);
+        readers.forEach(SnapshotPins.Reader::close);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * A sequence of writes that take effect together, in statement order, at the commit. Reads are READ COMMITTED until
@@ -88,7 +89,8 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Commits a transaction of one DELETE, TRUNCATE or DROP statement whose result the client has not seen. The statement
-     * counts as executed at the commit, so concurrent writes do not conflict with it.
+     * counts as executed at the commit, so concurrent writes do not conflict with it, unless it has also read a table
+     * in {@link #runOnOneSnapshot}.
      *
      * @return the number of rows that {@link #deleteRanges} has removed, if those writes may have changed it
      */
@@ -105,6 +107,9 @@ public interface Transaction extends AutoCloseable {
 
     /** As {@link #commit}, together with the users, searches and table definitions of {@code backup}. */
     void commitRestore(StoredCatalog backup);
+
+    /** Runs {@code statement}, whose views and removals all read one state of the tables. */
+    <T> T runOnOneSnapshot(Supplier<T> statement);
 
     /** Makes all later views and removals read the tables as of the first call, plus this transaction's writes. */
     void holdSnapshot();

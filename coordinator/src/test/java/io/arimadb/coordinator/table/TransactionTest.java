@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +65,44 @@ class TransactionTest {
 
             assertFailure(ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, readCommitted::openView);
             assertFailure(ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION, repeatableRead::openView);
+        }
+    }
+
+    @Test
+    void deleteThatHasReadATableIsCheckedAgainstThatRead() {
+        String table = createTable(cluster, createRows(LongStream.of(10), 1));
+        try (Transaction transaction = cluster.begin()) {
+            long rowCount = transaction.runOnOneSnapshot(() -> {
+                assertThat(readRows(transaction, table)).hasSize(1);
+                runTransaction(cluster, other -> other.append(table, createRows(LongStream.of(1), 2)));
+                return transaction.deleteRanges(table, KeyRangeSet.of(new KeyRange(0, 9)));
+            });
+
+            assertThat(rowCount).isZero();
+            assertFailure(ErrorCode.SERIALIZATION_FAILURE, () -> {
+                var _ = transaction.commitSingleRemoval();
+            });
+        }
+        assertThat(readRows(cluster, table)).hasSize(2);
+    }
+
+    @Test
+    void eachDeleteKeepsTheBlocksThatItHasRead() {
+        String table = createTable(cluster, createRows(LongStream.of(1), 1));
+        long tableId = cluster.catalog.read().getTable(table).id();
+        LongSupplier pinCounter = () -> cluster.catalog.read().getOpenTransactions().stream()
+                .filter(open -> open.pinnedTableIds().contains(tableId))
+                .count();
+        try (Transaction transaction = cluster.begin()) {
+            transaction.deleteRanges(table, KeyRangeSet.of(new KeyRange(1, 1)));
+            waitUntil(() -> pinCounter.getAsLong() >= 1);
+            runTransaction(cluster, other -> other.append(table, createRows(LongStream.of(5), 2)));
+            Set<BlockId> readIds = getBlockIds(cluster, table);
+            transaction.deleteRanges(table, KeyRangeSet.of(new KeyRange(5, 5)));
+            waitUntil(() -> pinCounter.getAsLong() >= 2);
+            runTransaction(cluster, other -> other.truncateTable(table));
+
+            assertThat(cluster.catalog.read().getReleasableBlocks()).doesNotContainAnyElementsOf(readIds);
         }
     }
 

@@ -29,8 +29,16 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
                 .streamComparisons()
                 .map(comparison -> new ExpressionEvaluator.Operand(comparison.bound(), keyType))
                 .toList();
-        return new ExpressionEvaluator(engine, context, bounds, declaredTypes)
+        Plan plan = new ExpressionEvaluator(engine, context, bounds, declaredTypes)
                 .createPlan(delete, values -> formatTag(deleteRows(delete, values)));
+        // A subquery in a bound must see the rows that are then removed.
+        return delete.computedQuery() == null
+                ? plan
+                : new Plan(
+                        plan.parameterTypes(),
+                        null,
+                        parameters -> context.getTransaction()
+                                .runOnOneSnapshot(() -> plan.action().apply(parameters)));
     }
 
     public static String formatTag(long rowCount) {

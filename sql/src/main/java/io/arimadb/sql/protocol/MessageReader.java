@@ -1,5 +1,7 @@
 package io.arimadb.sql.protocol;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
@@ -81,6 +83,12 @@ public final class MessageReader {
         byte[] bytes = new byte[unreadByteCount];
         readPayloadBytes(bytes, 0, bytes.length);
         return new Payload(bytes);
+    }
+
+    /** Reads up to {@code maxByteCount} bytes of the current payload as ASCII text. */
+    public String readPayloadStart(int maxByteCount) {
+        byte[] bytes = new byte[maxByteCount];
+        return new String(bytes, 0, readPayloadBytes(bytes, 0, maxByteCount), US_ASCII);
     }
 
     /** Reads up to {@code maxCount} bytes of the current payload and returns their count, which is 0 at its end. */

@@ -56,6 +56,11 @@ public final class Portal {
         return prepared.statement();
     }
 
+    /** Lets a completed command, whose transaction was aborted, run again. */
+    void resetCommand() {
+        result = null;
+    }
+
     /** Runs the statement, unless it has run. */
     @CanIgnoreReturnValue
     Result startStatement() {

@@ -46,6 +46,8 @@ public final class Session implements QueryContext, AutoCloseable {
 
     private static final int HEAP_BYTES_PER_PORTAL_BYTE = 8;
 
+    private static final int MAX_REMOVAL_ATTEMPT_COUNT = 100;
+
     private final Backend backend;
     private final ClientChannel channel;
     private final UserIdentity user;
@@ -171,8 +173,26 @@ public final class Session implements QueryContext, AutoCloseable {
                 : executePortal(portal, maxRowCount);
     }
 
-    /** Runs and commits a removal as one step, so that concurrent writes do not make it fail. */
+    /** Runs and commits a removal as one step. One whose bounds read a table can conflict, and is then run again. */
     private Result commitSingleRemoval(Portal portal) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return attemptSingleRemoval(portal);
+            } catch (ArimadbException e) {
+                if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE
+                        || attempt == MAX_REMOVAL_ATTEMPT_COUNT
+                        || committedChange != null
+                        || !portal.isCompletedCommand()) {
+                    throw e;
+                }
+                beginTransaction().abort();
+                transaction = null;
+                portal.resetCommand();
+            }
+        }
+    }
+
+    private Result attemptSingleRemoval(Portal portal) {
         Result result = executePortal(portal, Long.MAX_VALUE);
         Blocking.checkInterrupted();
         OptionalLong rowCount = beginTransaction().commitSingleRemoval();

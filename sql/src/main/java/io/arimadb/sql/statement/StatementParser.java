@@ -9,6 +9,8 @@ import io.arimadb.sql.token.Tokenizer;
 import io.arimadb.sql.type.TextValues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parses SQL text into statements. A query is only delimited here. */
 public final class StatementParser {
@@ -36,15 +38,25 @@ public final class StatementParser {
         "security"
     };
 
+    private static final Pattern SAVEPOINT_PREFIX =
+            Pattern.compile("(?i)(?:(?:RELEASE|SAVEPOINT) [a-z_]\\w{0,62}; ?){1,4}");
+
     private StatementParser() {}
 
     /** Parses statements separated by semicolons. Text without any gives one empty statement. */
     public static List<Statement> parseStatements(String sql) {
-        TokenCursor script = new TokenCursor(sql, Tokenizer.tokenize(sql));
+        TokenCursor script;
+        try {
+            script = new TokenCursor(sql, Tokenizer.tokenize(sql));
+        } catch (ArimadbException e) {
+            return refuseAfterSavepoints(sql, e);
+        }
         List<Statement> statements = new ArrayList<>();
         while (!script.isAtEnd()) {
             TokenCursor cursor = script.readUntil(token -> token.isSymbol(";"));
-            script.checkSyntax(script.acceptSymbol(";") || script.isAtEnd());
+            if (!script.acceptSymbol(";") && !script.isAtEnd()) {
+                return refuseAfterSavepoints(sql, script.createSyntaxError());
+            }
             if (!cursor.isAtEnd() && !(Iterables.getLast(statements, null) instanceof Statement.Refused)) {
                 try {
                     statements.add(parseStatement(cursor));
@@ -54,6 +66,20 @@ public final class StatementParser {
             }
         }
         return statements.isEmpty() ? List.of(Statement.NoOperation.EMPTY) : statements;
+    }
+
+    /**
+     * Returns the savepoint commands at the start of a query string that is refused as a whole, followed by its {@code
+     * error}; see {@link #deferError}. Throws that error if there is none.
+     */
+    public static List<Statement> refuseAfterSavepoints(String sqlStart, ArimadbException error) {
+        Matcher prefix = SAVEPOINT_PREFIX.matcher(sqlStart);
+        if (!prefix.lookingAt()) {
+            throw error;
+        }
+        List<Statement> statements = new ArrayList<>(parseStatements(prefix.group()));
+        statements.add(new Statement.Refused(error));
+        return statements;
     }
 
     /**

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Serves the messages of an authenticated connection until the client terminates it. */
 final class MessageLoop {
     private static final Logger LOGGER = LoggerFactory.getLogger(MessageLoop.class);
+    private static final int SAVEPOINT_PREFIX_BYTES = 512;
 
     private final Session session;
     private final Settings settings;
@@ -67,7 +68,7 @@ final class MessageLoop {
 
     private void dispatchMessage(char type) {
         switch (type) {
-            case ClientMessage.QUERY -> runHandler(this::handleQuery);
+            case ClientMessage.QUERY -> runStep(this::handleQuery);
             case ClientMessage.PARSE -> runHandler(extendedQueries::handleParse);
             case ClientMessage.BIND -> runHandler(extendedQueries::handleBind);
             case ClientMessage.DESCRIBE -> runHandler(extendedQueries::handleDescribe);
@@ -87,11 +88,15 @@ final class MessageLoop {
     }
 
     private void runHandler(Consumer<Payload> handler) {
+        runStep(() -> handler.accept(readPayload()));
+    }
+
+    private void runStep(Runnable step) {
 
         startStatement();
         try {
             handle.checkNotTerminated();
-            handler.accept(readPayload());
+            step.run();
         } catch (ConnectionException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -138,11 +143,26 @@ final class MessageLoop {
         return error;
     }
 
-    private void handleQuery(Payload message) {
+    private void handleQuery() {
+        Payload message;
+        try {
+            message = readPayload();
+        } catch (ArimadbException e) {
+            // The refusal of memory may be a cancellation, which must not stop the savepoints too.
+            ArimadbException error = toClientError(e, cancellation.finishStatement());
+            runStatements(
+                    "",
+                    StatementParser.refuseAfterSavepoints(
+                            channel.reader().readPayloadStart(SAVEPOINT_PREFIX_BYTES), error));
+            return;
+        }
         String sql = message.readString();
         message.expectEnd();
         session.getPreparedStatements().remove("");
-        List<Statement> parsed = StatementParser.parseStatements(sql);
+        runStatements(sql, StatementParser.parseStatements(sql));
+    }
+
+    private void runStatements(String sql, List<Statement> parsed) {
         String displayText = PreparedStatement.formatDisplayText(sql, parsed);
         handle.recordQuery(displayText);
         for (Iterator<Statement> statements = parsed.iterator(); statements.hasNext(); ) {

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -122,6 +123,27 @@ class ConcurrentRemovalTest extends SqlTestBase {
 
         assertThat(queryRows("SELECT ts FROM t WHERE ts < 100")).isEmpty();
         assertThat(removedCount).isEqualTo(removal.startsWith("DELETE") ? 2 + writerCount * insertCount : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsAndRowsOfADeleteComeFromOneSnapshot(boolean isInBlock) throws Exception {
+        String delete = "DELETE FROM t WHERE ts < (SELECT max(ts) FROM t) + length(pg_sleep(0.3))";
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Integer> removal =
+                    executor.submit(() -> execute(isInBlock ? "BEGIN; " + delete + "; COMMIT" : delete));
+            // The replacement is meant to commit during the sleep. The assertions hold for any other order too.
+            Thread.sleep(200);
+            execute(writer, "BEGIN; INSERT INTO t VALUES (-2), (-1); DELETE FROM t WHERE ts = 2; COMMIT");
+            try {
+                var _ = removal.get();
+            } catch (ExecutionException e) {
+                assertThat(isInBlock).isTrue();
+                assertThat(e.getCause()).hasFieldOrPropertyWithValue("SQLState", "40001");
+            }
+        }
+
+        assertThat(queryRows("SELECT ts FROM t")).isNotEmpty();
     }
 
     private static int insertRows(int insertCount) throws SQLException {

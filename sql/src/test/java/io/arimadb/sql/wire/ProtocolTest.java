@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.ByteMutator;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlLimits;
@@ -141,6 +143,25 @@ class ProtocolTest extends SqlTestBase {
                 .containsExactly("C:RELEASE", "C:SAVEPOINT", "E:" + expectedSqlState, "Z:E");
         runQuery("ROLLBACK TO a; COMMIT");
         assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void runsTheSavepointBeforeAStringThatIsRefusedAsAWhole() throws Exception {
+        runQuery("BEGIN; CREATE TABLE t (ts bigint); SAVEPOINT a");
+        String longInsert = "INSERT INTO t VALUES (1)" + ",(1)".repeat(300_000);
+        assertRefusedAfterSavepoint(longInsert, "54000");
+        assertRefusedAfterSavepoint("SELECT 'unterminated", "42601");
+        assertRefusedAfterSavepoint("SELECT 1)", "42601");
+        MemoryBudget budget = EmbeddedCluster.getShared().getCoordinator().getMemoryBudget();
+        try (var _ = budget.chargeBytes(UserIdentity.FIRST_ADMINISTRATOR, "a test", budget.getMaxShareBytes())) {
+            assertRefusedAfterSavepoint(longInsert, "53200");
+        }
+    }
+
+    private void assertRefusedAfterSavepoint(String sql, String expectedSqlState) throws IOException {
+        assertThat(runQuery("RELEASE a;SAVEPOINT a;" + sql))
+                .containsExactly("C:RELEASE", "C:SAVEPOINT", "E:" + expectedSqlState, "Z:E");
+        assertThat(runQuery("ROLLBACK TO a")).endsWith("Z:T");
     }
 
     @Test

@@ -248,6 +248,8 @@ SELECT (SELECT timestamp '2024-04-01' - d) FROM (VALUES (1, interval '30 days'),
 SELECT i, n FROM (VALUES (1, interval '30 days'), (2, '1 month')) v(i, d), LATERAL (SELECT count(*) AS n FROM generate_series(1, 40) g WHERE date '2024-03-01' + g < date '2024-03-01' + v.d) l ORDER BY i;
 SELECT i, max(g) FROM (VALUES (1, interval '30 days'), (2, '1 month')) v(i, d), generate_series(timestamp '2024-03-01', timestamp '2024-03-01' + d, '1 day') g GROUP BY i ORDER BY i;
 SELECT d::text, (SELECT d + interval '1 day')::text FROM (VALUES (interval '30 days'), ('2 months')) v(d) GROUP BY d ORDER BY 1;
+SELECT (SELECT y.d::text FROM (SELECT x.*) y) FROM (VALUES (interval '30 days'), ('1 month')) x(d) ORDER BY 1;
+SELECT d AS z, (SELECT d) FROM (VALUES (interval '30 days'), ('2 months')) v(d) GROUP BY z ORDER BY 1;
 
 -- Exact numerics in buckets and frames, and the names of catalog objects
 SELECT width_bucket(0.29, 0, 1, 100), width_bucket(0.29::float8, 0, 1, 100), width_bucket(-1.5, 0, 1, 10), width_bucket(10.0, 10, 0, 4), width_bucket(0.0, 10, 0, 4);

@@ -22,7 +22,7 @@ record Query(String sql, List<Column> columns) {
         Expr getCorrelatedValue() {
             if (correlatedValue == null) {
                 throw Errors.createUnsupportedError(
-                        "a correlated reference to \"%s\", an interval that is a USING column or one of several grouping keys,"
+                        "a correlated reference to \"%s\", an interval that is a USING column or a grouping key,"
                                 .formatted(name));
             }
             return correlatedValue;

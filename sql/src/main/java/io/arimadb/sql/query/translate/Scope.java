@@ -66,7 +66,16 @@ record Scope(
                         : createColumnError('"' + name + '"', name, names.columns()));
     }
 
-    List<Query.Column> resolveRelation(String name) {
+    /** Returns the columns of {@code relationName.*}. */
+    List<Query.Column> resolveStar(String relationName) {
+        Function<Query.Column, Expr> valueGetter =
+                getValueGetter(names.relations().containsKey(relationName));
+        return resolveRelation(relationName).stream()
+                .map(column -> new Query.Column(column.name(), valueGetter.apply(column)))
+                .toList();
+    }
+
+    private List<Query.Column> resolveRelation(String name) {
         return streamScopes()
                 .flatMap(scope -> Stream.ofNullable(scope.names.relations().get(name)))
                 .findFirst()

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Translates the clauses of one SELECT. */
 final class SelectTranslator {
@@ -57,14 +58,24 @@ final class SelectTranslator {
                         .filter(position -> position >= 1 && position <= items.size())
                         .map(position -> items.get(position - 1))
                         .orElse(key))
+                .flatMap(key -> Stream.concat(
+                        Stream.of(key),
+                        items.stream()
+                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias"))))))
                 .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
                 .collect(Collectors.toSet());
+        // Inside an aggregate, a subquery sees the rows of a group, whose intervals are equal but can differ.
+        boolean hasDistinctValues = keys.size() == 1
+                && select.getChildren("cte_map", "from_table", "where_clause").stream()
+                        .noneMatch(clause -> ExpressionTranslator.containsOutsideSubqueries(
+                                clause,
+                                node -> BuiltInFunctions.isAggregate(node) && node.containsMatch(Node::isQuery)));
         return keys.isEmpty()
                 ? scope
                 : scope.withNames(scope.names()
                         .mapColumns(column -> column.value().type().hasIntervals() && keyNames.contains(column.name())
                                 ? new Query.Column(
-                                        column.name(), column.value(), keys.size() == 1 ? column.value() : null)
+                                        column.name(), column.value(), hasDistinctValues ? column.value() : null)
                                 : column));
     }
 
@@ -108,7 +119,7 @@ final class SelectTranslator {
         }
         Errors.checkSyntax(item.getChildren().isEmpty() && !item.hasValue("exclude_list"), "* takes no modifiers");
         List<Query.Column> columns = item.hasValue("relation_name")
-                ? scope.resolveRelation(item.getText("relation_name"))
+                ? scope.resolveStar(item.getText("relation_name"))
                 : scope.names().columns();
         Errors.checkSyntax(!columns.isEmpty(), "SELECT * with no tables specified is not valid");
         return columns;
