@@ -66,6 +66,11 @@ public final class Portal {
     Result startStatement() {
         if (result == null) {
             isFailed = true;
+            // A canceled FETCH stops at its first row instead, so that its cursor fails however early the cancellation
+            // came.
+            if (!(getStatement() instanceof Statement.Fetch)) {
+                Blocking.checkInterrupted();
+            }
             result = prepared.plan().action().apply(parameters);
             isFailed = false;
         }

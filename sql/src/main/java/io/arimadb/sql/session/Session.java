@@ -136,7 +136,6 @@ public final class Session implements QueryContext, AutoCloseable {
     /** Runs or resumes {@code portal}; the result has at most {@code maxRowCount} rows. */
     Result executePortal(Portal portal, long maxRowCount) {
         startStatement(portal.getStatement());
-        Blocking.checkInterrupted();
         // A statement that reads the catalog checks the user again, on the state that it reads.
         backend.catalog().getLocalState().checkUserExists(user);
         if (portal.getStatement().isWrite() && settings.isReadOnly()) {

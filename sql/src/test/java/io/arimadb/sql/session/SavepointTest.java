@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,17 +115,18 @@ class SavepointTest extends SqlTestBase {
 
     @Test
     void doesNotResumeACursorAfterATimeout() throws SQLException {
-        execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000); FETCH 10 FROM c");
-        execute("SAVEPOINT a");
+        // In the extended protocol, the timeout could also expire in Parse, which leaves the cursor intact.
+        try (Connection simple =
+                EmbeddedCluster.connect(EmbeddedCluster.getShared().getPort(), Map.of("preferQueryMode", "simple"))) {
+            execute(
+                    simple,
+                    "BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 10000000000); FETCH 10 FROM c");
+            execute(simple, "SAVEPOINT a");
+            assertSqlError("57014", () -> execute(simple, "SET statement_timeout = 300; FETCH ALL FROM c"));
+            execute(simple, "ROLLBACK TO a");
 
-        // On a stalled machine the timeout can expire before the fetch starts. The cursor has then skipped no row.
-        assertSqlError("55000", () -> {
-            for (int nextRow = 11; nextRow <= 20; nextRow++) {
-                assertSqlError("57014", () -> execute("SET statement_timeout = 300; FETCH ALL FROM c"));
-                execute("ROLLBACK TO a");
-                assertThat(queryRows("FETCH c")).containsExactly(Integer.toString(nextRow));
-            }
-        });
+            assertSqlError("55000", () -> execute(simple, "FETCH c"));
+        }
     }
 
     @Test

@@ -86,6 +86,16 @@ class ProtocolTest extends SqlTestBase {
         assertPortalHasFailed();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM generate_series(1, 10000000000)", "FETCH ALL FROM c"})
+    void doesNotResumeAPortalAfterItsTimeout(String sql) throws IOException {
+        bindPortalBeforeSavepoint(sql);
+        runQuery("SET statement_timeout = 300");
+
+        assertThat(client.exchangeMessages(encodeMessage('E', "p", 0), SYNC)).endsWith("E:57014", "Z:E");
+        assertPortalHasFailed();
+    }
+
     @Test
     void doesNotResumeAPortalAfterItsError() throws IOException {
         bindPortalBeforeSavepoint("DROP TABLE t");
