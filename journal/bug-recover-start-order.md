@@ -17,3 +17,4 @@ for no log that ends before a witnessed position.
 
 **Limit.** A recovery that reaches no worker leaves no such witness, and tells the operator to start the recovered coordinator first.
 Refusing it would lose the models and users of a cluster whose workers are all gone.
+`UnwitnessedRecoveryTest` shows this as an expected failure.
