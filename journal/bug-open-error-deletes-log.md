@@ -23,3 +23,7 @@ damage.
 Ratis takes a failed listing of its only storage directory for a new installation, and formats it. It now has a second directory,
 which never exists, and so fails instead (`StoredLogTest.ratisDoesNotFormatADirectoryThatItCannotList`). Ratis still takes a
 failed `stat` of its term file for that file's absence.
+
+In one of three further runs the log survived, but the server never started again: Ratis had begun to close by itself and still
+held its lock. A restart now closes the old log and storage directly (`RaftCatalogTest.serverThatNeverFinishesClosingIsReplaced`).
+Why that close did not finish was not established.

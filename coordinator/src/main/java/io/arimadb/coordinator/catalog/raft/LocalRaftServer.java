@@ -124,6 +124,11 @@ final class LocalRaftServer implements AutoCloseable {
         try {
             if (!isClosed && expected.equals(division)) {
                 expected.getRaftServer().close();
+                // That call returns at once if Ratis has begun to close by itself, which it may never finish.
+                if (expected.getRaftLog().isOpened()) {
+                    expected.getRaftLog().close();
+                }
+                expected.getRaftStorage().close();
                 action.run();
                 start();
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
@@ -142,6 +144,41 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         division.getRaftLog().close();
 
         assertRefused(ErrorCode.UNAVAILABLE, "is not running", cluster.getCatalog(0)::getStatus);
+    }
+
+    @Test
+    void serverThatNeverFinishesClosingIsReplaced() throws IOException {
+        startCluster(1);
+        RaftCatalog catalog = cluster.getCatalog(0);
+        RaftServer.Division stuck = catalog.getDivision();
+        CountDownLatch isApplying = new CountDownLatch(1);
+        CountDownLatch isReplaced = new CountDownLatch(1);
+        // Ratis's close waits for the thread that applies entries, and holds the directory's lock meanwhile.
+        var _ = catalog.addChangeListener(state -> {
+            if (state.findUser("acknowledged").isPresent()) {
+                isApplying.countDown();
+                Uninterruptibles.awaitUninterruptibly(isReplaced);
+            }
+        });
+        var commit = startCall(() -> catalog.execute(CatalogCommands.createUser(
+                UserIdentity.FIRST_ADMINISTRATOR, User.create("acknowledged", "verifier", false))));
+        Uninterruptibles.awaitUninterruptibly(isApplying);
+
+        Thread.ofPlatform().daemon().start(stuck::close);
+
+        try {
+            await().atMost(CatalogCluster.TIMEOUT)
+                    .until(() -> catalog.getNode()
+                            .getServer()
+                            .findDivision()
+                            .filter(current -> !current.equals(stuck))
+                            .isPresent());
+        } finally {
+            isReplaced.countDown();
+        }
+        assertThat(commit).succeedsWithin(CatalogCluster.TIMEOUT);
+        createUser(0, "later");
+        assertUserExists("acknowledged", 0);
     }
 
     @Test

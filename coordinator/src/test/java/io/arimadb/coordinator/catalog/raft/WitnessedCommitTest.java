@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that only a bare majority holds, in a cluster with one worker that sends no heartbeats. */
 class WitnessedCommitTest extends RaftCatalogTestBase {
@@ -107,6 +108,33 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         cluster.startNodes(0);
 
         assertThatThrownBy(() -> createUser(0, "acknowledged")).hasMessageContaining("rolled back");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
+    void oldDiskLosesNoCommitInAClusterWithoutWorkers() throws IOException {
+        startCluster(3);
+        cluster.stopNodes(1, 2);
+        Map<Path, byte[]> oldDisk = cluster.copyDisk(1);
+        cluster.startNodes(1);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0, 1);
+        cluster.restoreDisk(1, oldDisk);
+
+        cluster.startNodes(1, 2);
+
+        assertUserExists("acknowledged", 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
+    void singleCoordinatorHasEachCommitWitnessed() throws IOException {
+        startClusterWithWorker(1);
+
+        createUser(0, "acknowledged");
+
+        assertThat(savedPosition)
+                .isEqualTo(cluster.getCatalog(0).read().getLineage().position());
     }
 
     private void startClusterWithWorker(int coordinatorCount) throws IOException {
