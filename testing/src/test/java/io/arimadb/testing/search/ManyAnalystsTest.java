@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,14 +22,17 @@ import org.junit.jupiter.api.Test;
 class ManyAnalystsTest {
     private static final long SEED = 1;
     private static final int ANALYST_COUNT = 16;
-    private static final int ROW_COUNT = 100_000;
+    private static final int ROW_COUNT = 60_000;
     private static final String PASSWORD = "secret";
+    /** Its six differencings have a summary of 5.5 MiB each. */
+    private static final String GROWING_ORDERS = "(1,0..2,0)(1,0..1,0)[48](1,1,0)[336]";
+
     private static final List<String> ORDER_LISTS = List.of(
             "(0..2,0..1,0..1)",
             "(1,0..2,0)(1,0..1,0)[48]",
             "(1,0..1,0)(1,1,0)[336]",
             "(1,0,1)(0,1,1)[48]",
-            "(1,0..2,0)(0..1,1,0)[336]");
+            GROWING_ORDERS);
 
     private static ProcessCluster cluster;
 
@@ -50,7 +54,7 @@ class ManyAnalystsTest {
             }
         }
         try (SearchSession session = new SearchSession(cluster.connect(), "gapped")) {
-            session.execute("DELETE FROM %s WHERE ts BETWEEN 5000 AND 5020 OR ts IN (40000, 97000, 98500)");
+            session.execute("DELETE FROM %s WHERE ts BETWEEN 5000 AND 5020 OR ts IN (40000, 57000, 58500)");
             for (int index = 0; index < ANALYST_COUNT; index++) {
                 session.execute("CREATE USER analyst" + index + " PASSWORD '" + PASSWORD + "'");
             }
@@ -74,6 +78,17 @@ class ManyAnalystsTest {
                     ROW_COUNT - 1 - 100 * random.nextInt(8)));
         }
 
+        assertSearchesFinish(searches);
+    }
+
+    @Test
+    void searchesOfOneUserThatOutgrowTheirAdmissionAllFinish() {
+        assertSearchesFinish(IntStream.range(0, 8)
+                .mapToObj(index -> new Search("analyst0", "complete", GROWING_ORDERS, ROW_COUNT - 1000 - index))
+                .toList());
+    }
+
+    private static void assertSearchesFinish(List<Search> searches) {
         List<List<Fit>> results = TaskGroup.mapConcurrently(searches, ManyAnalystsTest::runSearch);
 
         assertThat(results)
