@@ -26,11 +26,13 @@ the oldest is computing, so it would never yield.
 
 ## Tests
 
-`SeriesMemoryTest`, and `ManyAnalystsTest`, which runs seeded random searches of many users on a small budget. Three existing tests of
+`SeriesMemoryTest`, and `ManyAnalystsTest`, which runs seeded random searches of many users on a small budget. Its first version passed without
+the fix, because the summaries were too short to outgrow an admission; `searchesOfOneUserThatOutgrowTheirAdmissionAllFinish` fails without it. Three existing tests of
 `SeriesMemoryTest` changed: all series are now admitted before use, a step that can never fit beside its series fails at once with `54000`
 instead of after a timeout, and the test of cache eviction closes its series first, because open series share their statistics.
 
 ## Cost
 
 A search that queues again repeats work on the rows, with the same results. A series that has had a step above a sixth of the budget
-keeps that room until it closes, so fewer series are admitted beside it.
+keeps that room until it closes, so fewer series are admitted beside it. Queues are first-fit, so an unending stream of smaller work can
+delay a step or a series that needs most of the budget.

@@ -1,0 +1,16 @@
+# Two delays in fault runs (open, not reproduced)
+
+No case scripts. Each was seen once by a model that ran the [fault tests](fault-testing.md). Neither gave a wrong answer.
+
+## Searches that evict each other's chunks
+
+About ten searches on different snapshots, on workers with 80 KB for chunks, took up to 10 minutes a fit. Nothing limits the running searches by the
+workers' memory, and that is unchanged. A model testing the system under load saw the evictions in five configurations, but the concurrent searches took at most
+1.2 times as long as in turn, so running them in turn would gain little. No fix was attempted. Each request pins and finishes at least one chunk, so such searches
+do advance. There is no test, since only a time would show it.
+
+## Clients that stopped 110 s late
+
+That run had 99 workers, power losses and a partition, and what the clients waited for was not recorded. One attempt to repeat it used 3 coordinators,
+4 workers, and 170 s of kills and partitions, without power loss. Every request that began during the faults had ended 7 s after the last one.
+[A request that neither fails nor advances](bug-stalled-request.md) is a possible cause, but that is a guess. There is no test.
