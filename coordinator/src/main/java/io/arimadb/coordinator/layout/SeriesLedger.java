@@ -105,7 +105,12 @@ final class SeriesLedger {
 
     /** Returns the most that a series with steps of {@code stepBytes} can hold while no other is open; it may be negative. */
     long getMaxHeldBytes(long stepBytes) {
-        return Math.min(budget.getMaxShareBytes(), budget.getCapacityBytes() - Math.ceilDiv(stepBytes, 2) * 3);
+        return Math.min(budget.getMaxShareBytes(), getBytesBesideStep(stepBytes));
+    }
+
+    /** A sixteenth is left to what sessions keep while they are idle, such as prepared statements. */
+    private long getBytesBesideStep(long stepBytes) {
+        return budget.getCapacityBytes() / 16 * 15 - Math.ceilDiv(stepBytes, 2) * 3;
     }
 
     /**
@@ -245,9 +250,7 @@ final class SeriesLedger {
             return heldBytes + addedBytes <= getMaxHeldBytes(stepBytes);
         }
         ownerBytes += ownerStatistics.stream().mapToLong(held -> held.byteCount).sum();
-        // A sixteenth is left to what sessions keep while they are idle, such as prepared statements.
-        long limitBytes = budget.getCapacityBytes() / 16 * 15 - Math.ceilDiv(largestStepBytes, 2) * 3;
-        long availableBytes = limitBytes - (heldBytes - ownerBytes);
+        long availableBytes = getBytesBesideStep(largestStepBytes) - (heldBytes - ownerBytes);
         long shareBytes = isNew ? availableBytes / 2 : ownerCount > 0 ? availableBytes / 3 * 2 : availableBytes;
         return ownerBytes + addedBytes <= (addedBytes == 0 ? availableBytes : shareBytes);
     }

@@ -95,9 +95,9 @@ final class SeriesMemory implements AutoCloseable {
         checkDemand(new Demand(chunkBytes, 0));
         long summaryBytes = SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()));
         long expectedBytes = Math.min(chunkBytes + summaryBytes, getMaxStepBytes());
-        // The added half bounds the number of attempts.
-        long grownBytes =
-                Math.min(unmet.heldBytes() + unmet.heldBytes() / 2, ledger.getMaxHeldBytes(unmet.stepBytes()));
+        // The added half lowers the number of attempts. It is a guess, so it never takes the room of other users.
+        long maxGuessBytes = Math.min(budget.getCapacityBytes() / 2, ledger.getMaxHeldBytes(unmet.stepBytes()));
+        long grownBytes = Math.max(unmet.heldBytes(), Math.min(unmet.heldBytes() / 2 * 3, maxGuessBytes));
         boolean isRequeued = !unmet.equals(Demand.NONE);
         Demand demand = new Demand(Math.max(chunkBytes, isRequeued ? grownBytes : expectedBytes), unmet.stepBytes());
         Semaphore queue = isRequeued ? new Semaphore(1) : ledger.getAdmissionQueue(owner);
@@ -107,7 +107,7 @@ final class SeriesMemory implements AutoCloseable {
                 queue, () -> admission.get().orElseGet(() -> callWhileWaiting(() -> pollAdmission(admission, demand))));
         Account admitted = isQueued ? callWhileWaiting(turn) : turn.get();
         account = admitted;
-        waitForBytes(admitted.reservation, demand.heldBytes());
+        waitForHeldBytes(admitted.reservation, demand.heldBytes());
     }
 
     /** Keeps the statistic until this series is closed, even if the shared cache evicts it. */
@@ -212,7 +212,7 @@ final class SeriesMemory implements AutoCloseable {
 
     private void waitForStatisticBytes(Statistic statistic, long byteCount) {
         try (Reservation missing = ledger.openReservation(owner)) {
-            waitForBytes(missing, byteCount - statistic.reservation.getByteCount());
+            waitForHeldBytes(missing, byteCount - statistic.reservation.getByteCount());
             ledger.reserveStatistic(statistic, missing);
         }
     }
@@ -267,6 +267,16 @@ final class SeriesMemory implements AutoCloseable {
     private static String describeDemand(Demand demand) {
         return "a series with its summaries needs %d MiB, beside %d MiB for its largest step"
                 .formatted(Math.ceilDiv(demand.heldBytes(), MIB), Math.ceilDiv(demand.stepBytes(), MIB));
+    }
+
+    /** Takes the bytes a step's size at a time. As one request they would be limited to a share, which the ledger may exceed. */
+    private void waitForHeldBytes(Reservation reservation, long byteCount) {
+        while (reservation.getByteCount() < byteCount) {
+            try (Reservation part = ledger.openReservation(owner)) {
+                waitForBytes(part, Math.min(byteCount - reservation.getByteCount(), getMaxStepBytes()));
+                reservation.forceResize(reservation.getByteCount() + part.getByteCount());
+            }
+        }
     }
 
     /** The ledger has granted the bytes, so only running steps, caches and sessions can hold them. */

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SeriesMemoryTest {
     private static final long MIB = 1 << 20;
@@ -109,7 +111,7 @@ class SeriesMemoryTest {
 
         assertThatThrownBy(() -> memory.callWithMemory("a step", 100 * MIB, () -> 1))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
-                .hasMessageContainingAll("needs 50 MiB, beside 100 MiB for its largest step", "limited to 30 MiB");
+                .hasMessageContainingAll("needs 50 MiB, beside 100 MiB for its largest step", "limited to 18 MiB");
     }
 
     @Test
@@ -186,9 +188,9 @@ class SeriesMemoryTest {
         second.getStatistic(createVersion(2), new Key(40 * MIB), () -> 1);
         assertThatThrownBy(() -> second.getStatistic(createVersion(3), new Key(40 * MIB), () -> 1))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
-        assertThatThrownBy(() -> second.callWithMemory("a step", 60 * MIB, () -> 1))
+        assertThatThrownBy(() -> second.callWithMemory("a step", 56 * MIB, () -> 1))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
-        assertThat(second.findUnmetDemand()).contains(new Demand(80 * MIB, 60 * MIB));
+        assertThat(second.findUnmetDemand()).contains(new Demand(80 * MIB, 56 * MIB));
         second.close();
 
         SeriesMemory requeued = createMemory("bob", _ -> first.close());
@@ -196,8 +198,22 @@ class SeriesMemoryTest {
 
         requeued.getStatistic(createVersion(2), new Key(40 * MIB), () -> 1);
         requeued.getStatistic(createVersion(3), new Key(40 * MIB), () -> 1);
-        assertThat(requeued.callWithMemory("a step", 60 * MIB, budget::getReservedBytes))
-                .isEqualTo(150 * MIB);
+        assertThat(requeued.callWithMemory("a step", 56 * MIB, budget::getReservedBytes))
+                .isBetween(140 * MIB, 141 * MIB);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 0", "120, 0", "60, 70"})
+    void requeuedSeriesRunsBesideAnIdleSession(long heldMib, long stepMib) {
+        budget.reserveBytes("bob", "a cursor", 5 * MIB, Duration.ZERO);
+        SeriesMemory requeued = createMemory("ann", _ -> {});
+
+        requeued.waitForAdmission(0, 0, new Demand(heldMib * MIB, stepMib * MIB));
+
+        assertThat(requeued.getStatistic(createVersion(1), new Key(heldMib * MIB), () -> 1))
+                .isEqualTo(1);
+        assertThat(requeued.callWithMemory("a step", Math.max(stepMib * MIB, requeued.getMaxStepBytes()), () -> 2))
+                .isEqualTo(2);
     }
 
     @Test
