@@ -23,6 +23,9 @@ A result column says whether it is a stored numeric. `RowAssembler` casts to the
 
 `AssignmentTest`.
 
+Open, not attempted: the text of a `timestamptz` whose year in the session's zone is 0 or 10000 cannot be read back.
+`readsTheTextOfTheLastTimestampInAnEasternZone` is expected to fail.
+
 ## Cost
 
 A `float8` that INSERT assigns to a numeric column keeps 15 digits, as in PostgreSQL. A `timestamptz` within a day of the years 0

@@ -2,6 +2,7 @@ package io.arimadb.sql.command;
 
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.arimadb.sql.SqlTestBase;
 import java.sql.SQLException;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** INSERT and CREATE TABLE AS store what the explicit cast gives. */
 class AssignmentTest extends SqlTestBase {
@@ -47,6 +49,15 @@ class AssignmentTest extends SqlTestBase {
         execute("CREATE TABLE u AS SELECT " + query);
 
         assertThat(queryRows("SELECT floor(price * 100) FROM u")).containsExactly("29");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-assignment-conversions.md", withExceptions = AssertionError.class)
+    void readsTheTextOfTheLastTimestampInAnEasternZone() throws SQLException {
+        execute("CREATE TABLE t (ts timestamptz); INSERT INTO t VALUES ('9999-12-31 23:59+00')");
+        execute("SET TIME ZONE 'Australia/Melbourne'");
+
+        assertThatCode(() -> execute("INSERT INTO t SELECT ts::text FROM t")).doesNotThrowAnyException();
     }
 
     @Test
