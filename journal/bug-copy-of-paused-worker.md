@@ -26,6 +26,7 @@ remains: the original returns as a new worker, and no row is lost.
 ## Tests
 
 `MembershipTest.copyOfAPausedWorkerIsRefusedUntilTheOriginalHasEnded` and `addressOfARunningWorkerIsRefused`.
+`copyOfAWorkerOnAPausedMachineIsRefused` shows what remains, and is expected to fail.
 
 ## Cost
 
