@@ -15,7 +15,8 @@ side instead of as few as 8, where the peak and the trough of a day looked like 
 
 The first version required 192 readings of a side at the ends of the series too. A model that tested the fix showed with
 `analyst_short_side_no_shift.py` that a counter which had been back for three days then lost its shift, and got an AR coefficient of 0.7 instead of 0.2.
-There, 16 readings now decide.
+There, 16 readings now decide. A twice-integrated series with three readings after a break lost its change of slope too, so a side whose values
+vary 300 times more than its steps counts as trending, and three readings with steps as even as its own give a slope. In 2 of 12 seeds its variance is still 1.4 to 2, probably from a change of slope below the threshold.
 
 **Test.** `GapRobustnessTest`, from `strayReadingsInAnOutageShiftNoOtherReading` on.
 

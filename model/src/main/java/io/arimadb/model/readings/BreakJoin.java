@@ -43,12 +43,15 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
         double predictionRatio = jump / (wide.getSlope() * (double) gridStepCount);
         boolean isConfirmed = (before.isUsable() && after.isUsable())
                 || (predictionRatio > 1 / MAX_PREDICTION_RATIO && predictionRatio < MAX_PREDICTION_RATIO);
-        boolean isTrending = trendShare > (isConfirmed ? MIN_TREND_SHARE : MIN_SOLE_TREND_SHARE);
+        boolean isTrending = trendShare > (isConfirmed ? MIN_TREND_SHARE : MIN_SOLE_TREND_SHARE)
+                || sides.stream().allMatch(BreakSide::isSmooth);
         boolean showsLevels = before.showsLevel() && after.showsLevel();
         boolean changesSeason = fill.seasons().isDifferenced();
 
         double slopeJump = after.near().getSlope() - before.near().getSlope();
-        if (showsLevels
+        if ((showsLevels
+                        || (!after.isUsable() && after.hasStepsLike(before))
+                        || (!before.isUsable() && before.hasStepsLike(after)))
                 && isTrending
                 && isLarge(slopeJump, before.steps().add(after.steps()).getVariance())) {
             return new BreakJoin(after, true, changesSeason, after.near().getSlope(), slopeJump);

@@ -22,6 +22,9 @@ record BreakSide(
     private static final int MIN_WIDE_COUNT = 256;
     private static final int MIN_USABLE_COUNT = 16;
 
+    /** Over 256 readings, that of a random walk is about 40, and that of a daily cycle of half hours at most 60. */
+    private static final double MIN_SMOOTH_VARIANCE_RATIO = 300;
+
     /** A sum of squared deviations. */
     record Variation(double sumOfSquares, long degreesOfFreedom) {
         private static final int MIN_DEGREES_OF_FREEDOM = 6;
@@ -133,6 +136,21 @@ record BreakSide(
     /** Returns whether the side shows the level of the series, which the constant readings of a stuck meter do not. */
     boolean showsLevel() {
         return isUsable && wide.values.sumOfSquares > 0;
+    }
+
+    /** Returns whether the values vary far more than their steps, as those of a twice-integrated series do. Needs a plain order and many readings. */
+    boolean isSmooth() {
+        return means.length == 1
+                && near.values.degreesOfFreedom >= MIN_WIDE_COUNT / 2
+                && near.values.getVariance() > MIN_SMOOTH_VARIANCE_RATIO * steps.getVariance();
+    }
+
+    /** Returns whether these few readings have steps that vary no more than those of {@code other}, unlike stray ones. */
+    boolean hasStepsLike(BreakSide other) {
+        return other.isSmooth()
+                && wide.values.sumOfSquares > 0
+                && steps.degreesOfFreedom > 0
+                && steps.sumOfSquares <= other.steps.getVariance() * (double) steps.degreesOfFreedom;
     }
 
     private static List<PairedStatsAccumulator> createPhases(GapFill fill) {

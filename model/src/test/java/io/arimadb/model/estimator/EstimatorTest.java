@@ -24,7 +24,9 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
+import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +36,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EstimatorTest {
     @Property(seed = "1", tries = 150)
@@ -102,9 +106,13 @@ class EstimatorTest {
     }
 
     /** On a twice-integrated series, the summary gives no minimum of these orders exactly. */
-    @Test
-    void largerOrderReusesTheIterationOfANestedFit() {
-        LocalSeries rows = LocalSeries.of(integrateValues(integrateValues(simulateAr1(30_000, 6))), 1);
+    @ParameterizedTest
+    @ValueSource(ints = {30_000, 1_100_000})
+    void largerOrderReusesTheIterationOfANestedFit(int rowCount) {
+        // On the reference chunks, one and two here, every pass of the path is a task of the series.
+        LocalSeries rows = LocalSeries.ofChunks(
+                MemorySegment.ofArray(integrateValues(integrateValues(simulateAr1(rowCount, 6)))),
+                ChunkBoundaries.countConsecutiveRows(rowCount, ChunkBoundaries.DEFAULT_CHUNK_ROWS));
         AtomicInteger taskCount = new AtomicInteger();
         InterceptedSeries series = new InterceptedSeries(rows, (task, inputs) -> {
             taskCount.addAndGet(task instanceof RecurrenceTask ? 1 : 0);

@@ -155,6 +155,21 @@ class GapRobustnessTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"6000, 3", "3, 6000", "6000, 20"})
+    void twiceIntegratedSeriesIsJoinedBesideAShortEnd(int countBefore, int countAfter) {
+        for (int seed = 1; seed <= 12; seed++) {
+            double[] values = integrateValues(
+                    integrateValues(simulateArma(countBefore + 8000 + countAfter, seed, List.of(), List.of())));
+            Arrays.fill(values, countBefore, countBefore + 8000, Double.NaN);
+
+            // A change of slope below the threshold of a shift can double the variance.
+            assertThat(fitOrder(values, "(0,2,0)").getResidualVariance())
+                    .as("seed %d", seed)
+                    .isBetween(0.9, 2.5);
+        }
+    }
+
     @Test
     void meanIsTheLevelOfThreeDaysAfterAJump() {
         double[] values = generateLoad(OUTAGE_START + OUTAGE_LENGTH + 144, 1);

@@ -65,6 +65,10 @@ class ScheduleTest {
         Schedule schedule = ScheduleInference.inferSchedule(series);
 
         // Rows on all times of the weekdays have a grid of their own, and need no schedule.
+        TimeGrid grid = series.getPlan().grid();
+        assertThat(schedule == null)
+                .isEqualTo(grid.kind() == TimeGrid.Kind.WEEKDAYS
+                        && grid.countMissing(keys[0], keys[keys.length - 1]) == keys.length - 2);
         assertThat(IntStream.rangeClosed(1, stepCount)
                         .mapToLong(step -> schedule == null
                                 ? series.getPlan().grid().getKeyAfter(keys[rowCount - 1], step)

@@ -1,7 +1,10 @@
 package io.arimadb.testing.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.testing.ProcessCluster;
 import java.io.IOException;
@@ -49,7 +52,18 @@ class SequentialStartTest {
 
             assertThat(expected).hasSize(3);
             assertThat(fitCoefficients(cluster, "sequential_start")).isEqualTo(expected);
+            assertThat(parseNumbers(expected))
+                    .containsExactly(
+                            parseNumbers(fitCoefficients(cluster, "sequential_start --sequential")), within(1e-9));
         }
+    }
+
+    private static double[] parseNumbers(List<String> coefficients) {
+        return Splitter.on(CharMatcher.anyOf("[], "))
+                .omitEmptyStrings()
+                .splitToStream(String.join(" ", coefficients))
+                .mapToDouble(Double::parseDouble)
+                .toArray();
     }
 
     private static List<String> fitCoefficients(ProcessCluster cluster, String options) throws IOException {
