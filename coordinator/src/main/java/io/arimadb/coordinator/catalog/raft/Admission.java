@@ -49,7 +49,7 @@ final class Admission {
     /** Asks the workers for the commits that they have seen. */
     interface WitnessSurvey {
         /** Returns whether so many have answered that every acknowledged commit is accounted for. */
-        boolean surveyWitnesses() throws IOException;
+        boolean surveyWitnesses(List<CoordinatorStatus> peers) throws IOException;
     }
 
     private final DiskHistoryStore history;
@@ -112,7 +112,7 @@ final class Admission {
             case CATCHING_UP -> evaluateCatchUp(local, peers);
             case VOTING -> {
                 if (hasStageTimedOut() && getLastEntry(local).compareTo(surveyedEntry) < 0) {
-                    var _ = surveyWitnesses();
+                    var _ = surveyWitnesses(peers);
                 }
             }
         }
@@ -168,7 +168,7 @@ final class Admission {
         } else if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
             boolean hasWaited =
                     hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut());
-            if (hasWaited && (hasIntactMajority || surveyWitnesses())) {
+            if (hasWaited && (hasIntactMajority || surveyWitnesses(peers))) {
                 admitVoter();
             }
         } else if (hasAllPeers
@@ -187,8 +187,8 @@ final class Admission {
         }
     }
 
-    private boolean surveyWitnesses() throws IOException {
-        hasSurveyedWitnesses = hasSurveyedWitnesses || witnessSurvey.surveyWitnesses();
+    private boolean surveyWitnesses(List<CoordinatorStatus> peers) throws IOException {
+        hasSurveyedWitnesses = hasSurveyedWitnesses || witnessSurvey.surveyWitnesses(peers);
         return hasSurveyedWitnesses;
     }
 
@@ -227,7 +227,7 @@ final class Admission {
                 "a coordinator in stage %s that surveyed term %d cannot %s".formatted(stage, surveyedTerm, action));
     }
 
-    private static TermIndex getLastEntry(CoordinatorStatus status) {
+    static TermIndex getLastEntry(CoordinatorStatus status) {
         return TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
     }
 }

@@ -1,7 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -99,6 +101,16 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void exchangeStatus(CoordinatorStatus sender, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
             node.mergeStatus(sender);
+            return node.getStatus();
+        });
+    }
+
+    @Override
+    public void surveyWitnesses(Acknowledgement request, StreamObserver<CoordinatorStatus> observer) {
+        RpcCalls.respond(observer, () -> {
+            if (!node.surveyKnownWorkers()) {
+                throw new ArimadbException(ErrorCode.UNAVAILABLE, "too few workers have reported their positions");
+            }
             return node.getStatus();
         });
     }

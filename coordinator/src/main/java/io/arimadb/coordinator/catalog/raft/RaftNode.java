@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
 
+import com.google.common.base.Suppliers;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -10,6 +11,7 @@ import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.NodeIdCheck;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -76,10 +78,7 @@ final class RaftNode implements AutoCloseable {
     private final RpcServer rpcServer;
     private @Nullable Closeable directoryLock;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
-    /** Sampled once per round, since each read asks for a status. */
-    private volatile int sampledLiveWorkerCount;
-
-    private volatile IntSupplier liveWorkerCount = () -> 0;
+    private volatile Supplier<Integer> liveWorkerCount = () -> 0;
     private volatile Optional<String> witnessShortage = Optional.empty();
 
     /** Binds the port, but does not touch the log before {@link #openLog}. */
@@ -233,11 +232,11 @@ final class RaftNode implements AutoCloseable {
     }
 
     void setLiveWorkerCount(IntSupplier supplier) {
-        liveWorkerCount = supplier;
+        // Each read asks for a status, and there may be 1,000 workers.
+        liveWorkerCount = Suppliers.memoizeWithExpiration(supplier::getAsInt, Duration.ofSeconds(1));
     }
 
     void compareLiveWorkers(CoordinatorStatus local, List<CoordinatorStatus> statuses) {
-        sampledLiveWorkerCount = liveWorkerCount.getAsInt();
         reachGuard.recordRound(local, statuses, localState.get().getReplicationFactor());
     }
 
@@ -269,7 +268,7 @@ final class RaftNode implements AutoCloseable {
         TermIndex lastEntry = server.getLastEntry(getDivision());
         recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
                 .ifPresent(status::setRecovery);
-        return status.setLiveWorkerCount(sampledLiveWorkerCount)
+        return status.setLiveWorkerCount(liveWorkerCount.get())
                 .setLostEntries(history.hasLostEntries())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
@@ -378,8 +377,30 @@ final class RaftNode implements AutoCloseable {
         return divergenceGuard.isOutvoted() ? divergenceGuard.findDivergence() : stallGuard.findWithdrawal();
     }
 
-    /** The log is not applied before there is a leader, so its workers come from a preview. */
-    private boolean surveyWitnesses() throws IOException {
+    /** The local log may list workers that have since moved or left, so a peer with a later log may survey instead. */
+    private boolean surveyWitnesses(List<CoordinatorStatus> statuses) throws IOException {
+        if (surveyKnownWorkers()) {
+            return true;
+        }
+        TermIndex lastEntry = server.getLastEntry(getDivision());
+        for (CoordinatorStatus peer : statuses) {
+            if (Admission.getLastEntry(peer).compareTo(lastEntry) > 0) {
+                try {
+                    mergeStatus(RpcCalls.call(
+                            peers.createStub(peer.getCoordinatorId(), WorkerWitnesses.TIMEOUT.multipliedBy(2))
+                                    .surveyWitnesses(Acknowledgement.getDefaultInstance())::get));
+                    return true;
+                } catch (ArimadbException e) {
+                    LOGGER.debug(
+                            "Coordinator {} cannot survey the workers: {}", peer.getCoordinatorId(), e.getMessage());
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether enough have answered. The log is not applied before there is a leader, so they come from a preview. */
+    boolean surveyKnownWorkers() throws IOException {
         RaftServer.Division current = getDivision();
         CatalogState state = LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog());
         int requiredCount = WorkerWitnesses.getSurveyCount(state);

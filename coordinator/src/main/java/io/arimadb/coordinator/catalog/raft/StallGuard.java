@@ -35,8 +35,12 @@ final class StallGuard implements AutoCloseable {
                 () -> openLog.get().map(this::checkProgress).orElse(true));
     }
 
+    static boolean isHealthyVoter(CoordinatorStatus status) {
+        return status.getVoter() && status.getDiskDelayMillis() < MAX_HEALTHY_DELAY.toMillis();
+    }
+
     void recordPeerStatus(CoordinatorStatus peer) {
-        if (peer.getVoter() && peer.getDiskDelayMillis() < MAX_HEALTHY_DELAY.toMillis()) {
+        if (isHealthyVoter(peer)) {
             healthyNanosByPeer.put(peer.getCoordinatorId(), System.nanoTime());
         }
     }

@@ -38,7 +38,7 @@ final class WorkerReachGuard {
     void recordRound(CoordinatorStatus local, List<CoordinatorStatus> peers, int replicationFactor) {
         int ownCount = local.getLiveWorkerCount();
         int peerCount = peers.stream()
-                .filter(CoordinatorStatus::getVoter)
+                .filter(StallGuard::isHealthyVoter)
                 .mapToInt(CoordinatorStatus::getLiveWorkerCount)
                 .max()
                 .orElse(0);

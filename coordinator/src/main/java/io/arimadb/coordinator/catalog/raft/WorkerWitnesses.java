@@ -17,7 +17,7 @@ import java.util.List;
  * a member with every set that may complete a survey. See journal/bug-old-disk-within-witness-lag.md.
  */
 final class WorkerWitnesses {
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final PeerClient peers;
     private final WitnessReports reports;

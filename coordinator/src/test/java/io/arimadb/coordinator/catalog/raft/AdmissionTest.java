@@ -33,7 +33,7 @@ class AdmissionTest {
     @BeforeEach
     void restartNode() throws IOException {
         history = new DiskHistoryStore(directory.resolve("disk-history"), 0, 3);
-        admission = new Admission(history, 3, clock::get, () -> witnessedEntry, () -> hasWitnessQuorum);
+        admission = new Admission(history, 3, clock::get, () -> witnessedEntry, _ -> hasWitnessQuorum);
         admission.startSurvey();
     }
 

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,7 +28,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Commits that only a bare majority holds, in a cluster with one worker that sends no heartbeats. */
 class WitnessedCommitTest extends RaftCatalogTestBase {
     private final AtomicInteger refusalCount = new AtomicInteger();
-    private final RpcServer worker = RpcServer.start("127.0.0.1", 0, null, List.of(new Witness()));
+    private final RpcServer worker =
+            RpcServer.start("127.0.0.1", 0, null, List.of(new Witness(() -> this.isWorkerDown)));
     private volatile CatalogPosition savedPosition = CatalogPosition.getDefaultInstance();
     private volatile boolean isWorkerDown;
 
@@ -95,6 +97,24 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void laggingCoordinatorIsAdmittedAlthoughItsOnlyWorkerHasMoved() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(2);
+        isWorkerDown = true;
+        try (RpcServer moved = RpcServer.start("127.0.0.1", 0, null, List.of(new Witness(() -> false)))) {
+            cluster.getCatalog(0)
+                    .execute(CatalogCommands.replaceDiskId(
+                            new NodeAddress("127.0.0.1", moved.getPort()), "disk", "moved"));
+            createUser(0, "acknowledged");
+            cluster.stopNodes(0);
+
+            cluster.startNodes(2);
+
+            assertUserExists("acknowledged", 1, 2);
+        }
+    }
+
+    @Test
     void singleCoordinatorAsksTheWorkerBeforeItServes() throws IOException {
         startClusterWithWorker(1);
         cluster.stopNodes(0);
@@ -147,6 +167,12 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     private final class Witness extends WitnessServiceGrpc.WitnessServiceImplBase {
+        private final BooleanSupplier isDown;
+
+        Witness(BooleanSupplier isDown) {
+            this.isDown = isDown;
+        }
+
         @Override
         public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
             savePosition(CatalogPosition.getDefaultInstance(), observer);
@@ -155,7 +181,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         @Override
         public synchronized void savePosition(CatalogPosition position, StreamObserver<CatalogPosition> observer) {
             RpcCalls.respond(observer, () -> {
-                if (isWorkerDown) {
+                if (isDown.getAsBoolean()) {
                     refusalCount.incrementAndGet();
                     throw new ArimadbException(ErrorCode.UNAVAILABLE, "the worker is down");
                 }

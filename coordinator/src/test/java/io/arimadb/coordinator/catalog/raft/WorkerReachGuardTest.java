@@ -1,0 +1,34 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkerReachGuardTest {
+    @ParameterizedTest
+    @CsvSource({"3, 0, true", "3, 6000, false", "2, 0, false"})
+    void leaderYieldsOnlyToAHealthyPeerWithMoreWorkers(int peerWorkerCount, long diskDelayMillis, boolean isExpected) {
+        AtomicLong clock = new AtomicLong();
+        WorkerReachGuard guard = new WorkerReachGuard(clock::get);
+        CoordinatorStatus leader = CoordinatorStatus.newBuilder()
+                .setLeader(true)
+                .setLiveWorkerCount(2)
+                .build();
+        CoordinatorStatus peer = CoordinatorStatus.newBuilder()
+                .setVoter(true)
+                .setLiveWorkerCount(peerWorkerCount)
+                .setDiskDelayMillis(diskDelayMillis)
+                .build();
+
+        guard.recordRound(leader, List.of(peer), 3);
+        assertThat(guard.isYielding()).isFalse();
+        clock.addAndGet(WorkerReachGuard.SHORTAGE_TIMEOUT.toNanos());
+        guard.recordRound(leader, List.of(peer), 3);
+
+        assertThat(guard.isYielding()).isEqualTo(isExpected);
+    }
+}
