@@ -29,5 +29,5 @@ with 1,000 workers, and stops commits that `replication_factor` workers should a
 tolerance of one failure. Neither was built.
 
 **Changed test.** `DiskStallTest` stalled a follower and the only worker together, and expected a commit, which now needs a worker
-with a working disk. It has a second worker. Its check that no election happens could fail on a busy machine, so its cluster has
-an election timeout of 5 s, and the stall now lasts two such timeouts beyond its report.
+with a working disk. It has a second worker, and another test expects 40003 while a follower and every worker are stalled. A longer
+election timeout was tried against elections on a busy machine, and removed since it weakened the check.

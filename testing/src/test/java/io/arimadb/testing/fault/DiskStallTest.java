@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.ImmutableList;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.server.Health;
-import io.arimadb.common.Blocking;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
@@ -19,6 +17,7 @@ import io.arimadb.testing.hook.FileChannelHook;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,8 +26,6 @@ import org.junit.jupiter.api.Test;
 /** A node whose fsync does not return must say so, and must not hold up the others. */
 class DiskStallTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
-    /** Long enough that a busy machine causes no election. */
-    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
     private static DiskHooks disks;
     private static ProcessCluster cluster;
@@ -40,10 +37,7 @@ class DiskStallTest {
         cluster = ProcessCluster.start(new ClusterOptions(0, 3, 2, 2, null), new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
-                return ImmutableList.<String>builder()
-                        .addAll(disks.getJavaOptions(node))
-                        .add("-Darimadb.electionTimeoutMillis=" + ELECTION_TIMEOUT.toMillis())
-                        .build();
+                return disks.getJavaOptions(node);
             }
         });
     }
@@ -63,7 +57,7 @@ class DiskStallTest {
         try (var _ = disks.startFault(List.of(leader), FileChannelHook.STALLED)) {
             runSql(cluster, followerId, "CREATE TABLE during_leader_stall (ts bigint)");
 
-            await().atMost(TIMEOUT).until(() -> getHealth(leader).startsWith("disk stalled"));
+            assertThat(getHealth(leader)).startsWith("disk stalled");
             assertThat(getHealth(cluster.getCoordinators().get(followerId))).isEqualTo("ok");
             assertThatThrownBy(() -> runSql(cluster, leaderId, "SELECT count(*) FROM during_leader_stall"))
                     .hasMessageContaining("disk stalled");
@@ -87,12 +81,26 @@ class DiskStallTest {
             runSql(cluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
             await().atMost(TIMEOUT)
                     .until(() -> nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
-            // The follower now hears no heartbeat, until its election timer has expired.
-            Blocking.sleep(ELECTION_TIMEOUT.multipliedBy(2));
         }
 
         await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));
         assertThat(runSql(cluster, leaderId, termQuery)).isEqualTo(term);
+    }
+
+    @Test
+    void commitIsNotAcknowledgedWhileAFollowerAndEveryWorkerAreStalled() throws SQLException {
+        int leaderId = waitForLeader(cluster);
+        List<ProcessNode> nodes = new ArrayList<>(cluster.getWorkers());
+        nodes.add(cluster.getCoordinators().get((leaderId + 1) % 3));
+
+        try (var _ = disks.startFault(nodes, FileChannelHook.STALLED)) {
+            assertThatThrownBy(() -> runSql(cluster, leaderId, "CREATE TABLE unwitnessed (ts bigint)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "40003");
+        }
+
+        await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));
+        assertThat(runSql(cluster, leaderId, "SELECT count(*) FROM unwitnessed"))
+                .containsExactly("0");
     }
 
     private static String getHealth(ProcessNode node) {

@@ -22,9 +22,8 @@ final class RaftSettings {
 
     static final SizeInBytes SEGMENT_BYTES =
             SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
-    /** A test that must see no election raises this. {@link ElectionTimeout} extends it for slow disks. */
-    static final Duration MAX_ELECTION_TIMEOUT =
-            Duration.ofMillis(Integer.getInteger("arimadb.electionTimeoutMillis", 1000));
+    /** {@link ElectionTimeout} extends it for slow disks. */
+    static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
     static final Duration MIN_ELECTION_TIMEOUT =
             MAX_ELECTION_TIMEOUT.multipliedBy(3).dividedBy(5);
