@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a stopped coordinator needs the blocks that its catalog lists. */
 class RetentionTest extends MaintenanceTestBase {
@@ -90,6 +91,32 @@ class RetentionTest extends MaintenanceTestBase {
         assertThat(compactor.compactTable(getTable())).isFalse();
         cluster.catalog.limitFullyReplicatedIndex(Long.MAX_VALUE);
         assertThat(compactor.compactTable(getTable())).isTrue();
+    }
+
+    @Test
+    void smallBlocksAreMergedNearTheLimitOfBlocks() throws IOException {
+        assertThat(mergeNearTheLimitOfBlocks(false)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-retention-reaches-block-limit.md", withExceptions = AssertionError.class)
+    void smallBlocksAreMergedNearTheLimitOfBlocksWhileACoordinatorIsDown() throws IOException {
+        assertThat(mergeNearTheLimitOfBlocks(true)).isTrue();
+    }
+
+    /** Returns whether a table of one-row blocks is compacted. */
+    private boolean mergeNearTheLimitOfBlocks(boolean isCoordinatorDown) throws IOException {
+        startCluster(1, 1);
+        if (isCoordinatorDown) {
+            cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        }
+        for (int key = 0; key < 40; key++) {
+            insertKeys(key, key);
+        }
+        reportNearlyFullWorker();
+        TableClusterer nearlyFullClusterer =
+                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges());
+        return new TableCompactor(nearlyFullClusterer, 1).compactTable(getTable());
     }
 
     /** Replaces {@link #context} and {@link #manager}. */
