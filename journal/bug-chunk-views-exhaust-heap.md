@@ -11,6 +11,10 @@ page, which can have 32 MiB.
 **Fix.** These run on compute threads, which must not wait for the budget, since its holders wait for those threads. `WorkingMemory` is a separate
 bound of a sixth of the heap, whose holders wait for nothing.
 
+**Second cause.** The test still failed now and then: the worker ran out of heap in 1 of 8 runs. A chunk with duplicates is merged into 16 MiB of pairs,
+which each compute thread kept in its `Scratch`. That merge now runs within `WorkingMemory`, and its thread drops the buffers. Then 8 of 8 runs
+completed, with 0 or 1 full collections instead of 3 to 24. An attempt that only dropped the array of `fillGaps` failed in 2 of 8 runs.
+
 **Tests.** `FitMemoryTest.duplicatesInEveryFullChunkAreResolved`, `WorkingMemoryTest`.
 
 **Cost.** A worker derives one such view at a time for each 288 MiB of its heap.

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
@@ -137,8 +138,14 @@ final class ChunkBuilder {
                     : KeyRuns.compactSlots(grid.firstKey(), grid.keyStep(), grid.values(), grid.count());
             store.addChunk(chunk.getId(), keys, grid.values());
         } else {
-            KeyValueBuffer pairs = sorter.mergePairs();
-            store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
+            // The merge expands the chunk into pairs and a copy of them, which the thread must not keep.
+            var _ = WorkingMemory.PROCESS.callWithBytes(
+                    2L * (Long.BYTES + Double.BYTES) * chunk.getStoredRowCount(), () -> {
+                        Scratch.discardOwn();
+                        KeyValueBuffer pairs = sorter.mergePairs();
+                        store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
+                        return pairs.size();
+                    });
         }
     }
 }

@@ -33,6 +33,11 @@ record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, Byte
         return scratch;
     }
 
+    /** The calling task keeps the buffers that it has acquired. */
+    static void discardOwn() {
+        BY_THREAD.remove(Thread.currentThread());
+    }
+
     /** A running task keeps the buffers that it has acquired. */
     static void discardAll() {
         BY_THREAD.clear();
