@@ -3,8 +3,12 @@ package io.arimadb.common;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class WorkingMemoryTest {
@@ -24,5 +28,25 @@ class WorkingMemoryTest {
 
         assertThat(small).isOne();
         assertThat(Blocking.await(queued)).isEqualTo(2);
+    }
+
+    @Test
+    void nestedCallsThatDoNotFitTogetherRunInTurn() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+        CountDownLatch outerCalls = new CountDownLatch(2);
+        AtomicInteger attemptCount = new AtomicInteger();
+
+        List<Integer> results = TaskGroup.mapConcurrently(
+                List.of(1, 2),
+                result -> memory.callWithBytes(40 * MIB, () -> {
+                    attemptCount.incrementAndGet();
+                    outerCalls.countDown();
+                    Uninterruptibles.awaitUninterruptibly(outerCalls);
+                    return memory.callWithBytes(40 * MIB, () -> result);
+                }));
+
+        assertThat(results).containsExactly(1, 2);
+        assertThat(attemptCount).hasValueBetween(3, 4);
+        assertThat(memory.callWithBytes(100 * MIB, () -> "released")).isEqualTo("released");
     }
 }

@@ -12,6 +12,8 @@ import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One worker and a coordinator with heaps of 256 MiB run searches whose states, chunk by chunk, would not fit. */
@@ -77,6 +79,24 @@ class FitMemoryTest {
 
             assertThat(fit.error()).isNull();
             assertThat(fit.rowCount()).isEqualTo(20_000_000);
+        }
+    }
+
+    @Test
+    void workerWithManyCoresBuildsAndFillsFullChunks() throws SQLException {
+        try (ProcessCluster cluster = startCluster(1 << 20, "-Xmx384m", "-XX:ActiveProcessorCount=32");
+                SearchSession session = openSession(cluster)) {
+            session.execute("SET statement_timeout = '3min'");
+            session.execute("SELECT * FROM arima_generate('%s', 32000000, ar => ARRAY[0.5])");
+            Fit complete = session.runSearch("(1,0,0)").getFirst();
+            session.execute(IntStream.range(1, 32)
+                    .mapToObj(index -> Integer.toString(1_000_000 * index))
+                    .collect(Collectors.joining(", ", "DELETE FROM %s WHERE ts IN (", ")")));
+            Fit gapped = session.runSearch("(1,0,0)", "on_gap => 'interpolate'").getFirst();
+
+            assertThat(List.of(complete, gapped)).allMatch(fit -> fit.error() == null);
+            assertThat(complete.rowCount()).isEqualTo(32_000_000);
+            assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
         }
     }
 

@@ -19,7 +19,6 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
-import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.worker.block.RewriteMemory;
 import java.io.ByteArrayInputStream;
@@ -62,9 +61,10 @@ final class BlockSliceReader {
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
             Block block = blockOpener.apply(source.id);
             prefetchPages(block, keys);
-            BlockReader reader = Scratch.acquire().reader();
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
-            reader.addRowCounts(block, intervals, deletedKeys, rowCounts);
+            try (Scratch scratch = Scratch.acquireForReading()) {
+                scratch.reader().addRowCounts(block, intervals, deletedKeys, rowCounts);
+            }
             return source;
         });
         executor.callAll(request.getQueueKey(), tasks);
@@ -78,15 +78,16 @@ final class BlockSliceReader {
     /** Has a queue of its own, so that the peers do not wait for this worker's sorts. */
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
         return executor.call(request.getQueueKey() + ":(sending)", () -> {
-            try (var memory = new RewriteMemory(budget, budget.openReservation("(sent texts)", "sending rows"))) {
-                return sliceBlocks(request, lease, memory);
+            try (var memory = new RewriteMemory(budget, budget.openReservation("(sent texts)", "sending rows"));
+                    Scratch scratch = Scratch.acquireForReading()) {
+                return sliceBlocks(request, lease, memory, scratch);
             }
         });
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
-    private FetchRowsResponse sliceBlocks(FetchRowsRequest request, BufferLease lease, RewriteMemory memory)
-            throws IOException {
+    private FetchRowsResponse sliceBlocks(
+            FetchRowsRequest request, BufferLease lease, RewriteMemory memory, Scratch scratch) throws IOException {
         List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
         List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new)
                 .limit(ranges.size())
@@ -94,7 +95,6 @@ final class BlockSliceReader {
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
         KeyRangeSet keys = new KeyRangeSet(ranges);
         int[] byteCounts = new int[ranges.size()];
-        Scratch scratch = Scratch.acquire();
         ByteWriter output = scratch.output();
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         for (SourceBlock source : listBlocks(request.getBlocksList())) {

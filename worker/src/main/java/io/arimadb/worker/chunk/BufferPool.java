@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Reuses the buffers of rows in transit. Newly allocated ones would live long enough for the garbage collector to copy
- * and promote them. Free buffers count as a cache in the memory budget, and are dropped with the threads' {@link Scratch}
+ * and promote them. Free buffers count as a cache in the memory budget, and are dropped with the free {@link Scratch}
  * once no redistribution runs. While some do, both are trimmed periodically, so that they do not stay at their all-time
  * peak. A leased buffer belongs to the reservation of its user. Thread-safe.
  */
@@ -83,7 +83,7 @@ final class BufferPool {
         return false;
     }
 
-    /** Drops the buffers that were free ever since the last trim, and the threads' {@link Scratch}. */
+    /** Drops the buffers that were free ever since the last trim, and the free {@link Scratch}. */
     synchronized void trimBuffers() {
         for (int index = 0; index < unusedCount; index++) {
             buffers.removeLast();

@@ -96,13 +96,17 @@ final class ChunkBuilder {
                 .build();
         IntSummaryStatistics rowCounts =
                 batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
-        long byteCount = BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * rowCounts.getMax();
+        long concurrentRowCount =
+                Math.min(rowCounts.getSum(), (long) exchange.executor().getThreadCount() * rowCounts.getMax());
+        long byteCount = BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * concurrentRowCount;
         try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
             return ImmutableMap.copyOf(exchange.processRanges(
                     template, inputs.sources(), request.getWorkerId(), slices -> {
                         PlannedChunk chunk = batch.get(slices.rangeIndex());
                         List<OverlayCache.Overlay> overlays = inputs.overlays().get(chunk);
-                        buildChunk(chunk, slices, overlays, tombstones);
+                        try (Scratch scratch = Scratch.acquireForSorting()) {
+                            buildChunk(chunk, slices, overlays, tombstones, scratch);
+                        }
                         return Map.entry(
                                 chunk,
                                 slices.remoteByteCount()
@@ -117,8 +121,8 @@ final class ChunkBuilder {
             PlannedChunk chunk,
             RangeExchange.Slices slices,
             List<OverlayCache.Overlay> overlays,
-            Tombstones tombstones) {
-        Scratch scratch = Scratch.acquire();
+            Tombstones tombstones,
+            Scratch scratch) {
         GridSorter sorter = scratch.sorter();
         KeyRange interval = BlockMessages.fromMessage(chunk.getId().getInterval());
         KeyValueBuffer laterPairs = new KeyValueBuffer();
@@ -131,6 +135,16 @@ final class ChunkBuilder {
         });
         sorter.addPairs(laterPairs);
         boolean isFull = sorter.fillSlots();
+        // Unless the grid is full, each row may start a run of keys. A merge also expands the chunk into pairs.
+        long bytesPerRow = (isFull ? 0 : ChunkContents.HEAP_BYTES_PER_RUN)
+                + (sorter.hasAllPairsInSlots() ? 0 : Long.BYTES + Double.BYTES);
+        var _ = WorkingMemory.PROCESS.callWithBytes(bytesPerRow * chunk.getStoredRowCount(), () -> {
+            storeChunk(chunk, sorter, isFull);
+            return chunk;
+        });
+    }
+
+    private void storeChunk(PlannedChunk chunk, GridSorter sorter, boolean isFull) {
         if (sorter.hasAllPairsInSlots()) {
             GridSorter.Slots grid = sorter.getSlots();
             KeyRuns keys = isFull
@@ -138,14 +152,8 @@ final class ChunkBuilder {
                     : KeyRuns.compactSlots(grid.firstKey(), grid.keyStep(), grid.values(), grid.count());
             store.addChunk(chunk.getId(), keys, grid.values());
         } else {
-            // The merge expands the chunk into pairs and a copy of them, which the thread must not keep.
-            var _ = WorkingMemory.PROCESS.callWithBytes(
-                    2L * (Long.BYTES + Double.BYTES) * chunk.getStoredRowCount(), () -> {
-                        Scratch.discardOwn();
-                        KeyValueBuffer pairs = sorter.mergePairs();
-                        store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
-                        return pairs.size();
-                    });
+            KeyValueBuffer pairs = sorter.mergePairs();
+            store.addChunk(chunk.getId(), new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
         }
     }
 }

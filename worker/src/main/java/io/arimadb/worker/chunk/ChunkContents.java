@@ -25,6 +25,9 @@ import java.util.function.Function;
 
 /** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed {@link KeyRuns}. */
 final class ChunkContents implements AutoCloseable {
+    /** Covers decoding a run of keys, or building and packing it. */
+    static final long HEAP_BYTES_PER_RUN = 48;
+
     private final MemoryPool.Allocation allocation;
     private final MemorySegment memory;
     private final ChunkValues values;
@@ -64,15 +67,15 @@ final class ChunkContents implements AutoCloseable {
     }
 
     List<Integer> findBreakEnds(GridPlacement placement) {
-        return BreakShift.findBreakEnds(
-                decodeKeys(), GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement));
+        return callWithKeys(keys -> BreakShift.findBreakEnds(
+                keys, GridMessages.toGrid(placement.getGrid()), GridMessages.toFill(placement)));
     }
 
     List<Defect> listDefects(DefectQuery query) {
         if (query.hasDuplicates()) {
             KeyRangeMessage range = query.getDuplicates();
             return WorkingMemory.PROCESS.callWithBytes(
-                    (long) Long.BYTES * values.getRowCount(),
+                    (long) Long.BYTES * values.getRowCount() + HEAP_BYTES_PER_RUN * runCount,
                     () -> Defect.listDuplicates(
                             decodeAllKeys(), range.getFirstKey(), range.getLastKey(), query.getMaxCount()));
         }
@@ -93,10 +96,16 @@ final class ChunkContents implements AutoCloseable {
         return memory.byteSize();
     }
 
+    /** Decodes the keys on the heap, once there is room for them. */
+    <T> T callWithKeys(Function<KeyRuns, T> action) {
+        return WorkingMemory.PROCESS.callWithBytes(HEAP_BYTES_PER_RUN * runCount, () -> action.apply(decodeKeys()));
+    }
+
     /** Expands the chunk on the heap, once there is room for {@code action} to copy its readings twice. */
     <T> T callWithReadings(Function<Readings, T> action) {
         return WorkingMemory.PROCESS.callWithBytes(
-                3L * (Long.BYTES + Double.BYTES) * values.getRowCount(), () -> action.apply(toReadings()));
+                3L * (Long.BYTES + Double.BYTES) * values.getRowCount() + HEAP_BYTES_PER_RUN * runCount,
+                () -> action.apply(toReadings()));
     }
 
     Readings toReadings() {
@@ -107,7 +116,7 @@ final class ChunkContents implements AutoCloseable {
         return decodeKeys().readKeys(0, values.getRowCount());
     }
 
-    KeyRuns decodeKeys() {
+    private KeyRuns decodeKeys() {
         ByteReader packedKeys = new ByteReader(
                 memory.asSlice(ChunkValues.getByteSize(values.getRowCount())).toArray(ValueLayout.JAVA_BYTE));
         LongCodec codec = new LongCodec();

@@ -5,6 +5,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.model.readings.GridStatistics;
 import io.arimadb.model.series.ChunkChain;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
@@ -218,21 +219,20 @@ final class ChunkProcessor {
                         .readValues(
                                 item.getRead().getFirstIndex(), item.getRead().getCount())));
             } else if (item.hasReadKeys()) {
-                result.addAllKeys(Longs.asList(chunk.decodeKeys()
-                        .readKeys(
-                                item.getReadKeys().getFirstIndex(),
-                                item.getReadKeys().getCount())));
+                result.addAllKeys(Longs.asList(chunk.callWithKeys(keys -> keys.readKeys(
+                        item.getReadKeys().getFirstIndex(), item.getReadKeys().getCount()))));
             } else if (item.hasFindBreaks()) {
                 result.addAllBreakEnds(chunk.findBreakEnds(item.getFindBreaks()));
             } else if (item.hasListDefects()) {
                 chunk.listDefects(item.getListDefects())
                         .forEach(defect -> result.addDefects(GridMessages.toMessage(defect)));
             } else if (item.hasScanGrid()) {
-                result.setGridStatistics(GridMessages.toMessage(GridMessages.toSelection(item.getScanGrid())
+                GridStatistics rows = chunk.callWithKeys(keys -> GridMessages.toSelection(item.getScanGrid())
                         .describeRows(
-                                chunk.decodeKeys(),
+                                keys,
                                 row -> chunk.getValues().readValues(row, 1)[0],
-                                GridMessages.toFill(item.getScanGrid()))));
+                                GridMessages.toFill(item.getScanGrid())));
+                result.setGridStatistics(GridMessages.toMessage(rows));
             } else {
                 result.setDescription(chunk.getDescription());
             }

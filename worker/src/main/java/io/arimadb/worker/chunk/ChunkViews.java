@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GapLayout;
 import io.arimadb.model.readings.GapSampler;
@@ -17,6 +18,9 @@ import java.util.function.Consumer;
 
 /** Derives the rows that a fit sees of a whole chunk. They depend on nothing but it and the {@link RowSelection}. */
 final class ChunkViews {
+    /** A filled row is a run of keys, and its draw has an index, a key, a seed and a value. */
+    private static final long BYTES_PER_FILLED_ROW = ChunkContents.HEAP_BYTES_PER_RUN + 28;
+
     private ChunkViews() {}
 
     /** A chunk that loses no row is never expanded into an array of keys. */
@@ -25,16 +29,15 @@ final class ChunkViews {
         boolean isSelected = statistics.duplicates().count() == 0
                 && options.getRange().getFirstKey() <= statistics.firstKey()
                 && options.getRange().getLastKey() >= statistics.last().key();
-        if (isSelected && options.hasPlacement()) {
-            KeyRuns keys = whole.decodeKeys();
-            if (GridMessages.toSelection(options.getPlacement()).keepsAllRows(keys)) {
-                return fillGaps(
-                        pool,
-                        keys,
-                        values -> whole.getValues().readValues(0, keys.getRowCount(), values),
-                        statistics,
-                        options);
-            }
+        if (isSelected
+                && options.hasPlacement()
+                && whole.callWithKeys(GridMessages.toSelection(options.getPlacement())::keepsAllRows)) {
+            return whole.callWithKeys(keys -> fillGaps(
+                    pool,
+                    keys,
+                    values -> whole.getValues().readValues(0, keys.getRowCount(), values),
+                    statistics,
+                    options));
         }
         return whole.callWithReadings(readings -> selectRows(pool, readings, statistics, isSelected, options));
     }
@@ -74,20 +77,25 @@ final class ChunkViews {
         GapFill fill = GridMessages.toFill(options.getPlacement());
         Reading previous = options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null;
         GapLayout layout = new GapLayout(keys, grid, fill, previous);
-        double[] values = Scratch.acquire().values().getArray(layout.getRowCount());
-        valueReader.accept(values);
-        if (options.hasDrawInputs()) {
-            DrawInputs inputs = options.getDrawInputs();
-            new GapSampler(grid, fill)
-                    .fillChunk(
-                            layout,
-                            values,
-                            GridMessages.toShifts(inputs),
-                            ChunkMessages.decodeDoubles(inputs.getEdgeValues()),
-                            inputs.getEndsSection());
-        } else {
-            layout.insertRows(values);
-        }
-        return ChunkContents.create(pool, layout.createRowKeys(), values, statistics);
+        long byteCount = (long) Double.BYTES * layout.getRowCount()
+                + BYTES_PER_FILLED_ROW * (layout.getRowCount() - keys.getRowCount())
+                + ChunkContents.HEAP_BYTES_PER_RUN * keys.firstKeys().length;
+        return WorkingMemory.PROCESS.callWithBytes(byteCount, () -> {
+            double[] values = new double[layout.getRowCount()];
+            valueReader.accept(values);
+            if (options.hasDrawInputs()) {
+                DrawInputs inputs = options.getDrawInputs();
+                new GapSampler(grid, fill)
+                        .fillChunk(
+                                layout,
+                                values,
+                                GridMessages.toShifts(inputs),
+                                ChunkMessages.decodeDoubles(inputs.getEdgeValues()),
+                                inputs.getEndsSection());
+            } else {
+                layout.insertRows(values);
+            }
+            return ChunkContents.create(pool, layout.createRowKeys(), values, statistics);
+        });
     }
 }

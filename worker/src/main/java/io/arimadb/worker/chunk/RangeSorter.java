@@ -133,17 +133,22 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
         }
         // A contiguous copy of the slices, and a block of their size.
         counter.accept(2 * sliceBytes);
-        EncodedBlock block = concatenateSlices(range, slices, types, keyColumnIndex)
-                .orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex, counter));
-        memory.removeBytes(addedBytes.get() - block.bytes().length);
-        return block;
+        try (Scratch scratch = Scratch.acquireForSorting()) {
+            EncodedBlock block = concatenateSlices(range, slices, types, keyColumnIndex, scratch.output())
+                    .orElseGet(() -> sortSlices(range, slices, types, keyColumnIndex, counter, scratch));
+            memory.removeBytes(addedBytes.get() - block.bytes().length);
+            return block;
+        }
     }
 
     private static Optional<EncodedBlock> concatenateSlices(
-            SortRangesRequest.Range range, RangeExchange.Slices slices, List<ColumnType> types, int keyColumnIndex) {
+            SortRangesRequest.Range range,
+            RangeExchange.Slices slices,
+            List<ColumnType> types,
+            int keyColumnIndex,
+            ByteWriter buffer) {
         SliceConcatenator concatenator = new SliceConcatenator(
                 types, keyColumnIndex, BlockMessages.fromMessage(range.getKeys()), range.getRowCount());
-        ByteWriter buffer = Scratch.acquire().output();
         buffer.reserve(slices.parts().stream().mapToInt(ByteString::size).sum());
         int offset = 0;
         for (ByteString part : slices.parts()) {
@@ -161,8 +166,8 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
             RangeExchange.Slices slices,
             List<ColumnType> types,
             int keyColumnIndex,
-            LongConsumer counter) {
-        Scratch scratch = Scratch.acquire();
+            LongConsumer counter,
+            Scratch scratch) {
         SliceSorter sorter = new SliceSorter(
                 scratch.sorter(),
                 types,

@@ -4,42 +4,52 @@ import io.arimadb.storage.GridSorter;
 import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteWriter;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.lang.ref.SoftReference;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** The buffers that a compute thread reuses between the tasks of a redistribution, whose reservations cover them. */
-record Scratch(BlockReader reader, SliceDecoder decoder, GridSorter sorter, ByteWriter output, ValueBuffer values) {
-    private static final Map<Thread, Scratch> BY_THREAD = new ConcurrentHashMap<>();
+/**
+ * The buffers of one task of a redistribution, whose reservation covers them. Later tasks reuse them after the close, so
+ * there are only as many as tasks have run at once, however many threads there are. No reservation covers the free ones, so
+ * they are softly referenced.
+ */
+record Scratch(
+        Deque<SoftReference<Scratch>> pool,
+        BlockReader reader,
+        SliceDecoder decoder,
+        GridSorter sorter,
+        ByteWriter output)
+        implements AutoCloseable {
+    /** Separate, so that a task that only reads never retains the larger arrays of a sort. */
+    private static final Deque<SoftReference<Scratch>> READ_POOL = new ConcurrentLinkedDeque<>();
 
-    static final class ValueBuffer {
-        private double[] values = {};
+    private static final Deque<SoftReference<Scratch>> SORT_POOL = new ConcurrentLinkedDeque<>();
 
-        /** Returns an array of at least {@code length} arbitrary values. */
-        double[] getArray(int length) {
-            if (values.length < length) {
-                values = new double[length + length / 64];
-            }
-            return values;
-        }
+    static Scratch acquireForReading() {
+        return acquireFrom(READ_POOL);
     }
 
-    /** Returns the calling thread's buffers, with an empty {@code output}. */
-    static Scratch acquire() {
-        Scratch scratch = BY_THREAD.computeIfAbsent(
-                Thread.currentThread(),
-                _ -> new Scratch(
-                        new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter(), new ValueBuffer()));
-        scratch.output.clear();
-        return scratch;
-    }
-
-    /** The calling task keeps the buffers that it has acquired. */
-    static void discardOwn() {
-        BY_THREAD.remove(Thread.currentThread());
+    static Scratch acquireForSorting() {
+        return acquireFrom(SORT_POOL);
     }
 
     /** A running task keeps the buffers that it has acquired. */
     static void discardAll() {
-        BY_THREAD.clear();
+        READ_POOL.clear();
+        SORT_POOL.clear();
+    }
+
+    @Override
+    public void close() {
+        output.clear();
+        pool.push(new SoftReference<>(this));
+    }
+
+    private static Scratch acquireFrom(Deque<SoftReference<Scratch>> pool) {
+        SoftReference<Scratch> reference = pool.poll();
+        Scratch scratch = reference == null ? null : reference.get();
+        return scratch != null
+                ? scratch
+                : new Scratch(pool, new BlockReader(), new SliceDecoder(), new GridSorter(), new ByteWriter());
     }
 }

@@ -2,6 +2,8 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
@@ -41,14 +43,15 @@ class BufferPoolTest {
         assertThat(budget.getReservedBytes()).isEqualTo(10 * BufferPool.BUFFER_BYTES);
         List<byte[]> used = Stream.generate(pool::takeBuffer).limit(3).toList();
         pool.returnBuffers(used);
-        Scratch scratch = Scratch.acquire();
+        Scratch scratch = Scratch.acquireForSorting();
+        scratch.close();
 
         pool.trimBuffers();
 
         assertThat(budget.getReservedBytes()).isEqualTo(3 * BufferPool.BUFFER_BYTES);
         assertThat(Stream.generate(pool::takeBuffer).limit(10).filter(used::contains))
                 .hasSize(3);
-        assertThat(Scratch.acquire()).isNotSameAs(scratch);
+        assertThat(Scratch.acquireForSorting()).isNotSameAs(scratch);
     }
 
     @Test
@@ -63,6 +66,19 @@ class BufferPoolTest {
         }
 
         assertThat(budget.getReservedBytes()).isEqualTo(BufferPool.BUFFER_BYTES);
+    }
+
+    @Test
+    void timerReleasesThePeakWhileInUse() {
+        BufferPool pool = new BufferPool(budget, Duration.ofMillis(20));
+        pool.returnBuffers(Stream.generate(pool::takeBuffer).limit(10).toList());
+        Stopwatch stopwatch = Stopwatch.createStarted();
+
+        while (budget.getReservedBytes() > BufferPool.BUFFER_BYTES) {
+            assertThat(stopwatch.elapsed()).as("time without a trim").isLessThan(Duration.ofMinutes(1));
+            pool.returnBuffers(List.of(pool.takeBuffer()));
+            Blocking.sleep(Duration.ofMillis(1));
+        }
     }
 
     @Test
