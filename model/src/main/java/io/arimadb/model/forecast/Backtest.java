@@ -64,7 +64,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 (int) GapFill.createMarking(Forecaster.getPeriod(model)).getLength(skippedCount);
         filter.limitWork(GapResiduals.OPERATION_COUNT, filteredCount + testedCount);
         for (int row = 0; row < filteredCount; row++) {
-            residuals.addResidual(filter.consumeValue(Double.NaN));
+            residuals.addResidual(Double.NaN, filter.consumeValue(Double.NaN));
         }
         long updateInterval = Math.max(
                 // The variance of later steps depends on the origin's phase.
@@ -98,7 +98,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                     double halfWidth =
                             quantile * Math.sqrt(variance) * recentVariance.getWidthFactor(step + 1, quantile);
                     coveredCount += Math.abs(forecasts[step] - actual[step]) <= halfWidth ? 1 : 0;
-                    residuals.addResidual(filter.consumeValue(actual[step]));
+                    residuals.addResidual(actual[step], filter.consumeValue(actual[step]));
                 }
                 naive.consumeValues(actual);
             }

@@ -124,7 +124,7 @@ record RecentReadings(double[] values, boolean startsSeries) {
                 values, model.order().getConditioningRowCount(), findLastReadings(ResidualWindow.getCapacity(model)));
         for (; row < values.length; row++) {
             filter.limitWork(OPERATION_COUNT, values.length - row);
-            residuals.addResidual(filter.consumeValue(values[row]));
+            residuals.addResidual(values[row], filter.consumeValue(values[row]));
         }
         return new ForecastOrigin(filter, residuals);
     }

@@ -39,6 +39,9 @@ final class ResidualWindow {
     /** In units of the pooled variance. Smaller errors are rounding errors, or the decay of an MA term on constant readings. */
     private static final double MIN_MEAN_SQUARE = 1e-12;
 
+    /** A meter is stuck after this many equal readings, and a whole season of them. Its residuals say nothing about later errors. */
+    private static final int MAX_EQUAL_VALUE_COUNT = MIN_LENGTH / 2;
+
     /** The operations for each residual that find the period and the quantiles. */
     private static final int FIXED_OPERATION_COUNT = 256;
 
@@ -55,6 +58,8 @@ final class ResidualWindow {
     private final int period;
     private long nextGridIndex;
     private long residualCount;
+    private double lastValue = Double.NaN;
+    private long equalValueCount;
 
     ResidualWindow(FittedModel model) {
         pooledDeviation = Math.sqrt(model.getResidualVariance());
@@ -71,9 +76,13 @@ final class ResidualWindow {
         return minLength * Math.max(1, Integer.highestOneBit(MAX_DOUBLED_LENGTH / minLength));
     }
 
-    /** NaN, which is the residual of a missing reading, only advances the phase. */
-    void addResidual(double residual) {
-        if (!Double.isNaN(residual)) {
+    /** A missing reading, whose {@code value} and {@code residual} are NaN, only advances the phase. So does a stuck one. */
+    void addResidual(double value, double residual) {
+        if (!Double.isNaN(value)) {
+            equalValueCount = value == lastValue ? equalValueCount + 1 : 1;
+            lastValue = value;
+        }
+        if (!Double.isNaN(residual) && equalValueCount <= Math.max(MAX_EQUAL_VALUE_COUNT, period)) {
             int index = (int) (residualCount++ % residuals.length);
             residuals[index] = residual / pooledDeviation;
             gridIndexes[index] = nextGridIndex;

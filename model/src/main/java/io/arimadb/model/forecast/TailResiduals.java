@@ -55,7 +55,9 @@ final class TailResiduals {
             subtractSlowModes(residuals, warmUpLength, expandSlowFactors(model, warmUpLength), lastResiduals);
         }
         ResidualWindow window = new ResidualWindow(model);
-        Arrays.stream(residuals, warmUpLength, residuals.length).forEach(window::addResidual);
+        for (int i = warmUpLength; i < residuals.length; i++) {
+            window.addResidual(values[conditioningCount + i], residuals[i]);
+        }
         return window;
     }
 

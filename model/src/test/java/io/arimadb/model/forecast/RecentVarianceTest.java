@@ -167,6 +167,34 @@ class RecentVarianceTest {
                 .isEqualTo(RecentVariance.POOLED);
     }
 
+    /** A mean or a seasonal MA term leaves residuals that are small, but not rounding errors. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(1,0,0)(0,1,1)[48]", "(1,0,1)(1,0,0)[48]", "(2,0,1)", "(1,1,1)"})
+    void stuckReadingsDoNotNarrowTheIntervals(String order) {
+        for (int stuckCount : new int[] {400, 1000, 2500}) {
+            for (int laterCount : new int[] {0, 5, 50}) {
+                double[] values = generateFeeder(1);
+                int endRow = values.length - laterCount;
+                Arrays.fill(values, endRow - stuckCount, endRow, values[endRow - stuckCount]);
+                FittedModel model = fitSequential(values, order);
+                double[] gappedValues = values.clone();
+                Arrays.setAll(gappedValues, row -> row % 100 == 99 ? Double.NaN : values[row]);
+
+                for (double[] readings : List.of(values, gappedValues)) {
+                    RecentVariance variance = Forecaster.computeEndState(model, toTimedSeries(readings, 1))
+                            .recentVariance();
+
+                    assertThat(IntStream.rangeClosed(1, 48)
+                                    .mapToDouble(step -> variance.getWidthFactor(step, 1.96))
+                                    .min()
+                                    .orElseThrow())
+                            .as("%d stuck readings and %d later ones", stuckCount, laterCount)
+                            .isGreaterThan(0.4);
+                }
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "'(0,1,2)', -0.4, 0.2",
@@ -183,7 +211,8 @@ class RecentVarianceTest {
         LocalSeries series = LocalSeries.of(values, 4);
         Residuals residuals = new Residuals(model, series);
         ResidualWindow expected = new ResidualWindow(model);
-        Arrays.stream(residuals.readValues(50_000, 10_000)).forEach(expected::addResidual);
+        double[] tail = residuals.readValues(50_000, 10_000);
+        IntStream.range(0, tail.length).forEach(i -> expected.addResidual(values[50_000 + i], tail[i]));
         double[] lastResiduals = residuals.readValues(values.length - order.getMaLag(), order.getMaLag());
 
         RecentVariance variance = TailResiduals.readWindow(model, series, values.length, lastResiduals)
