@@ -8,5 +8,5 @@
 | 96 seasonal orders with periods near 4,090 did not finish in 8 minutes | Not reproduced: they took 9 s on 40,000 rows and 22 s on 1.2 million. A short search of the same user took up to 8.5 s meanwhile, instead of 0.3 |
 | A seasonal fit with gaps may hold up other searches | Not reproduced: beside a weekly model of a million rows with 5% missing, a short search took at most 0.5 s |
 | Pure AR orders on a periodic series without noise "did not converge" in 6 of 24 fits | Not attempted. A model that tested the fix for a noisy cycle saw it |
-| After 1,000 stuck readings, `(1,0,0)(0,1,1)[48]` has an interval half-width of 2 | Not attempted |
-| Hourly weekday rows in New York are forecast on Saturdays, and jittering quarter ends in Auckland a day early | Not attempted |
+| After 1,000 stuck readings, `(1,0,0)(0,1,1)[48]` has an interval half-width of 2 | [Fixed](bug-stuck-meter-interval.md) |
+| Hourly weekday rows in New York are forecast on Saturdays, and jittering quarter ends in Auckland a day early | [Fixed](bug-zoned-calendars.md) |

@@ -88,7 +88,7 @@ final class SeriesAssembler {
                 Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics)));
         plan = SeriesPlan.create(
                 statistics,
-                new KeySample(keys.readKeys(KeySample.chooseWindows(statistics.keyCount()))),
+                keys::readKeys,
                 options,
                 columns,
                 request.modelGrid(),

@@ -7,18 +7,11 @@ import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,12 +37,9 @@ final class GridInference {
     private static final long MAX_OFFSET = 14 * MICROS_PER_HOUR;
     private static final long OFFSET_UNIT = MICROS_PER_HOUR / 4;
 
-    /** Zones are equivalent if they agree on this many future clock changes. */
-    private static final int COMPARED_TRANSITION_COUNT = 64;
-
     /** The units to which a jittering interval is rounded, in microseconds and in plain keys. */
     private static final long[] MICROSECOND_UNITS = {
-        TimeGrid.MICROS_PER_DAY, 3_600_000_000L, 60_000_000, 1_000_000, 1000
+        TimeGrid.MICROS_PER_DAY, 3_600_000_000L, OFFSET_UNIT, 60_000_000, 1_000_000, 1000
     };
 
     private static final long[] INTEGER_UNITS = {86_400_000, 3_600_000, 86_400, 60_000, 3600, 1000, 60, 10};
@@ -64,11 +54,16 @@ final class GridInference {
      * The numbers of times near the grid, of times on it, and of consecutive times one step apart.
      *
      * @param exactCount 0 if so few are on it that jitter explains them
+     * @param sameDayCount the times within half a day of the grid, or 0 unless nearly all are
+     * @param sameHourCount likewise for half an hour
      */
-    private record Score(TimeGrid grid, int nearCount, int exactCount, int adjacentCount) {
+    private record Score(
+            TimeGrid grid, int nearCount, int exactCount, int adjacentCount, int sameDayCount, int sameHourCount) {
         static final Comparator<Score> ORDER = Comparator.comparingInt(Score::nearCount)
                 .thenComparingInt(Score::exactCount)
-                .thenComparingInt(Score::adjacentCount);
+                .thenComparingInt(Score::adjacentCount)
+                .thenComparingInt(Score::sameDayCount)
+                .thenComparingInt(Score::sameHourCount);
     }
 
     private GridInference(KeySample sample, KeyType keyType) {
@@ -79,17 +74,24 @@ final class GridInference {
         spacings = sample.getSpacings();
     }
 
-    static TimeGrid inferGrid(ReadingStatistics rows, KeySample sample, KeyType keyType) {
+    static TimeGrid inferGrid(ReadingStatistics rows, KeySample.Reader reader, KeyType keyType) {
         long step = rows.minimumStep();
         if (step == rows.maximumStep() && !canBeMonths(step, keyType)) {
             return new TimeGrid(Kind.FIXED, step, Math.floorMod(rows.firstKey(), step), keyType.keysPerDay, 0, "");
         }
-        return new GridInference(sample, keyType).chooseGrid();
+        KeySample sample = new KeySample(reader.readKeys(KeySample.chooseWindows(rows.keyCount())));
+        return new GridInference(
+                        keyType == KeyType.TIMESTAMPTZ
+                                ? WeekendSearch.addWeekends(sample, rows.keyCount(), reader)
+                                : sample,
+                        keyType)
+                .chooseGrid();
     }
 
     /** Returns a time zone in which more of {@code keys}, of type timestamptz, share a time of day than in UTC. */
     static Optional<String> findDailyZone(long[] keys) {
-        return new GridInference(new KeySample(List.of(keys)), KeyType.TIMESTAMPTZ).findZone(TimeGrid.MICROS_PER_DAY);
+        return new GridInference(new KeySample(List.of(keys)), KeyType.TIMESTAMPTZ)
+                .listZones(keys, TimeGrid.MICROS_PER_DAY).stream().findFirst();
     }
 
     private static boolean canBeMonths(long spacing, KeyType keyType) {
@@ -104,10 +106,13 @@ final class GridInference {
         List<Score> scores = new ArrayList<>();
         addScores(scores, "", median);
         if (keyType == KeyType.TIMESTAMPTZ && scores.stream().noneMatch(score -> score.exactCount == keys.length)) {
-            findZone(roundInterval(median)).ifPresent(zoneId -> addScores(scores, zoneId, median));
+            long interval = listRoundIntervals(median).findFirst().orElse(median);
+            listZones(keys, Math.min(interval, keysPerDay)).forEach(zoneId -> addScores(scores, zoneId, median));
         }
         if (keyType == KeyType.TIMESTAMPTZ) {
-            listFixedOffsets(median).forEach(zoneId -> addCalendarScores(scores, zoneId, median));
+            // Times on a short interval keep their phase across a clock change, which moves only their weekends.
+            Stream.concat(listZones(listWeekStartKeys().toArray(), keysPerDay).stream(), listFixedOffsets(median))
+                    .forEach(zoneId -> addCalendarScores(scores, zoneId, median));
         }
         // Of equal scores, the first wins. A grid whose phase moves once still has most times one step apart.
         return scores.stream()
@@ -120,7 +125,7 @@ final class GridInference {
     }
 
     private void addScores(List<Score> scores, String zoneId, long median) {
-        TimeGrid clock = createClock(zoneId);
+        TimeGrid clock = TimeGrid.createClock(keysPerDay, zoneId);
         long[] localKeys = Arrays.stream(keys).map(clock::toLocalKey).toArray();
         long dominant = findDominantSpacing();
         LongStream.of(dominant, median)
@@ -163,11 +168,8 @@ final class GridInference {
             offsets = LongStream.of(keysPerDay - timeOfDay, -timeOfDay - MICROS_PER_HOUR);
         } else {
             long monday = LocalDate.EPOCH.with(DayOfWeek.MONDAY).toEpochDay() * keysPerDay;
-            long[] distances = sample.windows().stream()
-                    .flatMapToLong(window -> IntStream.range(1, window.length)
-                            .filter(i -> Math.abs(Readings.getDistance(window[i - 1], window[i]) - 11 * keysPerDay / 4)
-                                    < 3 * keysPerDay / 4)
-                            .mapToLong(i -> Math.floorMod(monday - window[i] + keysPerDay, 7 * keysPerDay)))
+            long[] distances = Arrays.stream(removeJitter(listWeekStartKeys().toArray()))
+                    .map(key -> Math.floorMod(monday - key + keysPerDay, 7 * keysPerDay))
                     .map(distance -> Math.ceilDiv(distance, OFFSET_UNIT) * OFFSET_UNIT)
                     .map(distance -> distance - (distance > 4 * keysPerDay ? 8 : 1) * keysPerDay)
                     .toArray();
@@ -178,6 +180,34 @@ final class GridInference {
                 .filter(offset -> offset != 0)
                 .mapToObj(offset ->
                         ZoneOffset.ofTotalSeconds((int) (offset / 1_000_000)).getId());
+    }
+
+    /** Returns the keys that follow a gap of about a weekend. */
+    private LongStream listWeekStartKeys() {
+        return sample.windows().stream()
+                .flatMapToLong(window -> IntStream.range(1, window.length)
+                        .filter(i -> Math.abs(Readings.getDistance(window[i - 1], window[i]) - 11 * keysPerDay / 4)
+                                < 3 * keysPerDay / 4 + MICROS_PER_HOUR)
+                        .mapToLong(i -> window[i]));
+    }
+
+    private List<String> listZones(long[] zonedKeys, long period) {
+        return ZoneInference.listZones(removeJitter(zonedKeys), period);
+    }
+
+    /** Moves each time to the typical minute of the nearest hour, unless most are exact. Some clocks change by half an hour. */
+    private long[] removeJitter(long[] zonedKeys) {
+        long[] remainders = Arrays.stream(zonedKeys)
+                .map(key -> Math.floorMod(key, MICROS_PER_HOUR / 2))
+                .toArray();
+        if (remainders.length == 0
+                || 10 * countEqual(remainders, findMode(Arrays.stream(remainders))) >= 9L * remainders.length) {
+            return zonedKeys;
+        }
+        long phase = findPhase(zonedKeys, MICROS_PER_HOUR);
+        return Arrays.stream(zonedKeys)
+                .map(key -> key - getOffset(key, phase, MICROS_PER_HOUR))
+                .toArray();
     }
 
     /** Moves each time that is near a multiple of {@code step} plus {@code phase} onto it, so that jitter changes no date. */
@@ -314,6 +344,8 @@ final class GridInference {
         int nearCount = 0;
         int exactCount = 0;
         int adjacentCount = 0;
+        int sameDayCount = 0;
+        int sameHourCount = 0;
         for (long[] window : sample.windows()) {
             long previousIndex = 0;
             for (int i = 0; i < window.length; i++) {
@@ -322,74 +354,22 @@ final class GridInference {
                 nearCount += deviation <= grid.getNominalStep() / TOLERANCE_DIVISOR ? 1 : 0;
                 exactCount += deviation == 0 ? 1 : 0;
                 adjacentCount += i > 0 && index == previousIndex + 1 ? 1 : 0;
+                sameDayCount += deviation < keysPerDay / 2 ? 1 : 0;
+                sameHourCount += deviation < keysPerDay / 48 ? 1 : 0;
                 previousIndex = index;
             }
         }
-        return new Score(grid, nearCount, 4 * exactCount > keys.length ? exactCount : 0, adjacentCount);
+        return new Score(
+                grid,
+                nearCount,
+                4 * exactCount > keys.length ? exactCount : 0,
+                adjacentCount,
+                keepIfNearlyAll(sameDayCount),
+                keepIfNearlyAll(sameHourCount));
     }
 
-    /**
-     * Finds a time zone on whose clock more times share a phase than in UTC, since a timestamptz does not store its zone.
-     * Of several, it prefers those in which that phase is midnight, and then the future clock changes that most have.
-     */
-    private Optional<String> findZone(long interval) {
-        long period = Math.min(interval, keysPerDay);
-        if (period < keysPerDay / 12 || keysPerDay % period != 0) {
-            return Optional.empty();
-        }
-        long utcRank = rankZone("", period);
-        Map<Long, List<String>> zonesByRank = ZoneId.getAvailableZoneIds().stream()
-                .filter(zoneId -> !ZoneId.of(zoneId).getRules().isFixedOffset())
-                .sorted()
-                .collect(Collectors.groupingBy(zoneId -> rankZone(zoneId, period)));
-        long bestRank = Collections.max(zonesByRank.keySet());
-        if (bestRank / 2 <= utcRank / 2) {
-            return Optional.empty();
-        }
-        return zonesByRank.getOrDefault(bestRank, List.of()).stream()
-                .collect(Collectors.groupingBy(this::listNextTransitions, LinkedHashMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .max(Comparator.comparingInt(List::size))
-                .map(GridInference::chooseZoneName);
-    }
-
-    /** Returns twice the number of times with the most frequent phase, plus 1 if that phase is 0. */
-    private long rankZone(String zoneId, long period) {
-        TimeGrid clock = createClock(zoneId);
-        int stride = Math.ceilDiv(keys.length, 512);
-        long[] phases = new long[keys.length / stride];
-        Arrays.setAll(phases, i -> Math.floorMod(clock.toLocalKey(keys[keys.length - 1 - i * stride]), period));
-        long mode = findMode(Arrays.stream(phases));
-        return 2 * countEqual(phases, mode) + (mode == 0 ? 1 : 0);
-    }
-
-    private List<ZoneOffsetTransition> listNextTransitions(String zoneId) {
-        ZoneRules rules = ZoneId.of(zoneId).getRules();
-        return Stream.iterate(
-                        rules.nextTransition(TimeGrid.toInstant(keys[keys.length - 1])),
-                        Objects::nonNull,
-                        transition -> rules.nextTransition(transition.getInstant()))
-                .limit(COMPARED_TRANSITION_COUNT)
-                .toList();
-    }
-
-    /** Prefers a name from the region that has the most of these equivalent zones. */
-    private static String chooseZoneName(List<String> zoneIds) {
-        return zoneIds.stream()
-                .collect(Collectors.groupingBy(
-                        zoneId -> zoneId.substring(0, zoneId.indexOf('/') + 1),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .values()
-                .stream()
-                .max(Comparator.comparingInt(List::size))
-                .orElseThrow()
-                .getFirst();
-    }
-
-    /** Returns a grid that serves only to convert keys to local time. */
-    private TimeGrid createClock(String zoneId) {
-        return new TimeGrid(Kind.FIXED, 1, 0, keysPerDay, 0, zoneId);
+    /** Some of widely scattered times are within any distance of any grid, by chance. */
+    private int keepIfNearlyAll(int count) {
+        return 10 * count >= 9 * keys.length ? count : 0;
     }
 }

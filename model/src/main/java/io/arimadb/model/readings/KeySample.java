@@ -19,7 +19,13 @@ public record KeySample(List<long[]> windows) {
     /** The rows from {@code firstIndex} on. */
     public record Window(long firstIndex, int length) {}
 
-    public static List<Window> chooseWindows(long rowCount) {
+    /** Reads the distinct keys of a series. */
+    public interface Reader {
+        /** Returns the keys of each of the ascending, disjoint {@code windows}. */
+        List<long[]> readKeys(List<Window> windows);
+    }
+
+    static List<Window> chooseWindows(long rowCount) {
         if (rowCount <= WINDOW_COUNT * WINDOW_LENGTH) {
             return List.of(new Window(0, (int) rowCount));
         }

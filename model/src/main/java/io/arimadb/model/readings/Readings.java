@@ -34,11 +34,11 @@ public record Readings(long[] keys, double[] values, int count) {
         Selection selection = select(options.firstKey(), options.lastKey(), options.onDuplicate());
         selection.statistics.check(options.onDuplicate(), columns);
         Readings rows = selection.readings;
-        KeySample sample = new KeySample(KeySample.chooseWindows(rows.count).stream()
+        KeySample.Reader keyReader = windows -> windows.stream()
                 .map(window -> Arrays.copyOfRange(
                         rows.keys, (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
-                .toList());
-        SeriesPlan plan = SeriesPlan.create(selection.statistics, sample, options, columns, null, (grid, fill) -> {
+                .toList();
+        SeriesPlan plan = SeriesPlan.create(selection.statistics, keyReader, options, columns, null, (grid, fill) -> {
             GridSelection onGrid = new GridSelection(grid, null, null);
             return onGrid.isComplete(selection.statistics)
                     ? GridStatistics.createComplete(selection.statistics)

@@ -120,8 +120,7 @@ public final class ScheduleInference {
     }
 
     private static TimeGrid moveToZone(TimeGrid grid, String zoneId, long lastKey) {
-        long localKey = new TimeGrid(Kind.FIXED, 1, 0, grid.keysPerDay(), 0, zoneId)
-                .toLocalKey(grid.getKey(grid.getIndex(lastKey)));
+        long localKey = TimeGrid.createClock(grid.keysPerDay(), zoneId).toLocalKey(grid.getKey(grid.getIndex(lastKey)));
         return new TimeGrid(
                 Kind.FIXED, grid.step(), Math.floorMod(localKey, grid.step()), grid.keysPerDay(), 0, zoneId);
     }

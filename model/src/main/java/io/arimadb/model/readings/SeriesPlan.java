@@ -31,13 +31,13 @@ public record SeriesPlan(
      */
     public static SeriesPlan create(
             ReadingStatistics rows,
-            KeySample sample,
+            KeySample.Reader keyReader,
             RowOptions options,
             SeriesColumns columns,
             @Nullable TimeGrid modelGrid,
             BiFunction<TimeGrid, GapFill, GridStatistics> scanner) {
         OnGap onGap = options.onGap();
-        TimeGrid inferred = GridInference.inferGrid(rows, sample, columns.keyType());
+        TimeGrid inferred = GridInference.inferGrid(rows, keyReader, columns.keyType());
         TimeGrid grid = modelGrid == null || modelGrid.hasSameInterval(inferred) ? inferred : modelGrid;
         if (onGap == OnGap.CONSECUTIVE || grid.kind() == TimeGrid.Kind.NONE || rows.keyCount() == 0) {
             boolean irregular = onGap != OnGap.CONSECUTIVE && rows.keyCount() > 1;

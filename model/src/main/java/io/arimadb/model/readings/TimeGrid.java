@@ -43,6 +43,11 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return new TimeGrid(Kind.NONE, step, 0, 0, 0, "");
     }
 
+    /** Returns a grid that serves only to convert keys to local time. */
+    static TimeGrid createClock(long keysPerDay, String zoneId) {
+        return new TimeGrid(Kind.FIXED, 1, 0, keysPerDay, 0, zoneId);
+    }
+
     /** Returns the index of the grid time that is nearest to {@code key}; of two, the earlier. */
     public long getIndex(long key) {
         long localKey = toLocalKey(key);

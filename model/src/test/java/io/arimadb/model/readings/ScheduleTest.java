@@ -34,6 +34,7 @@ class ScheduleTest {
                         listKeys("UTC", 1, DAYTIME.and(WEEKDAY).and(time -> time.getHour() != 12))),
                 Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 15, DAYTIME.and(WEEKDAY.or(saturdayMorning)))),
                 Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Europe/Berlin", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Sydney", 30, DAYTIME.and(WEEKDAY))),
                 Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Brisbane", 30, WEEKDAY)),
                 Arguments.of(
                         KeyType.DATE,

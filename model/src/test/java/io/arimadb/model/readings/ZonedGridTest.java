@@ -1,0 +1,88 @@
+package io.arimadb.model.readings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.readings.SeriesColumns.KeyType;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The grids of a timestamptz whose times follow a local calendar. */
+class ZonedGridTest {
+    private static final LocalDateTime MONDAY = LocalDateTime.of(2018, 1, 1, 0, 0);
+    private static final List<String> ZONE_IDS = List.of(
+            "UTC",
+            "America/New_York",
+            "Europe/London",
+            "Europe/Helsinki",
+            "Pacific/Auckland",
+            "Australia/Adelaide",
+            "Asia/Kolkata");
+
+    static Stream<Arguments> listCalendars() {
+        return Stream.of(
+                createCase("hours of weekdays", 7000, 0, i -> getWeekdayTime(i, 24)),
+                createCase("jittering hours of weekdays", 3000, 120, i -> getWeekdayTime(i, 24)),
+                createCase("minutes of weekdays", 120_000, 0, i -> getWeekdayTime(i, 1440)),
+                createCase(
+                        "weekdays at 23:00", 300, 0, i -> getWeekdayTime(i, 1).withHour(23)),
+                createCase("jittering days", 400, 300, i -> MONDAY.plusDays(i).withHour(9)),
+                createCase(
+                        "jittering quarter ends",
+                        32,
+                        20,
+                        i -> MONDAY.plusMonths(3L * i).minusDays(1)),
+                createCase(
+                        "month ends at 00:30",
+                        60,
+                        0,
+                        i -> MONDAY.plusMonths(i).minusDays(1).withMinute(30)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCalendars")
+    void continuesTheLocalCalendar(int timeCount, int jitterSeconds, IntFunction<LocalDateTime> calendar) {
+        for (String zoneId : ZONE_IDS) {
+            IntToLongFunction schedule =
+                    i -> calendar.apply(i).atZone(ZoneId.of(zoneId)).toEpochSecond() * 1_000_000;
+            Random random = new Random(1);
+            long[] keys = IntStream.range(0, timeCount)
+                    .filter(i -> i == 0 || i == timeCount - 1 || random.nextDouble() > 0.05)
+                    .mapToLong(i ->
+                            schedule.applyAsLong(i) + random.nextLong(-jitterSeconds, jitterSeconds + 1) * 1_000_000)
+                    .toArray();
+
+            SeriesPlan plan = new Readings(keys, new double[keys.length], keys.length)
+                    .toSeries(
+                            new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.IGNORE),
+                            new SeriesColumns(KeyType.TIMESTAMPTZ, Long::toString, List.of()))
+                    .plan();
+
+            assertThat(plan.statistics().getOmittedCount()).as(zoneId).isZero();
+            assertThat(plan.statistics().missingCount()).as(zoneId).isEqualTo(timeCount - keys.length);
+            for (int step = 1; step <= timeCount; step += 1 + timeCount / 997) {
+                assertThat(plan.grid().getKeyAfter(keys[keys.length - 1], step))
+                        .as("step %d in %s", step, zoneId)
+                        .isEqualTo(schedule.applyAsLong(timeCount - 1 + step));
+            }
+        }
+    }
+
+    private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {
+        int day = index / timesPerDay;
+        return MONDAY.plusWeeks(day / 5).plusDays(day % 5).plusMinutes(index % timesPerDay * 1440L / timesPerDay);
+    }
+
+    private static Arguments createCase(
+            String name, int timeCount, int jitterSeconds, IntFunction<LocalDateTime> calendar) {
+        return Arguments.argumentSet(name, timeCount, jitterSeconds, calendar);
+    }
+}
