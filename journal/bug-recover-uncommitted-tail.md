@@ -18,7 +18,11 @@ block that was later compacted is missing too, and the stored insertions after i
 Two other designs were rejected without being built. Stopping at the saved commit would lose a follower's last second of acknowledged
 loads. Retaining aborted blocks would keep the tables readable, but would apply a DROP that never happened, and then delete its blocks.
 
+Missing blocks alone cannot tell an aborted replacement from one that was committed and later compacted, so a recovery from an old backup
+dropped up to a second of acknowledged commits. A model found this by reading. Workers now save where each incarnation ended, which
+decides the question, and the rules above remain for workers that lack it.
+
 **Test.** `UncommittedTailTest`.
 
-**Cost.** If the cluster went on without the survivor, a deletion of the survivor's last second may have to be repeated. It is after the
+**Cost.** If the cluster went on without the survivor and no worker has the lineage, a deletion of the survivor's last second may have to be repeated. It is after the
 time on the report's `Kept` line. With an unreadable `disk-history`, all entries are applied, as before.

@@ -6,9 +6,12 @@ import io.arimadb.coordinator.catalog.raft.OfflineRecovery;
 import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
+import io.arimadb.coordinator.recovery.WorkerSurveyor;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,13 @@ public final class RecoverCommand implements Callable<Integer> {
     @Nullable
     Path tlsDirectory;
 
+    @Option(
+            names = "--workers",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Workers to ask besides those that the catalog or another worker knows. One is enough.")
+    List<String> workerAddresses = new ArrayList<>();
+
     @Option(names = "--accept-loss", description = "Changes the catalog. Without it, the command only reports.")
     boolean acceptsLoss;
 
@@ -45,17 +55,20 @@ public final class RecoverCommand implements Callable<Integer> {
         if (tlsDirectory == null) {
             tlsDirectory = LocalCluster.findTlsDirectory(dataDirectory).orElse(null);
         }
-        try (OfflineRecovery recovery = OfflineRecovery.open(dataDirectory)) {
-            TlsFiles tls = tlsDirectory == null ? null : new TlsFiles(tlsDirectory);
+        TlsFiles tls = tlsDirectory == null ? null : new TlsFiles(tlsDirectory);
+        try (OfflineRecovery recovery = OfflineRecovery.open(dataDirectory);
+                WorkerSurveyor surveyor =
+                        new WorkerSurveyor(recovery.getSurvivingStates().getLast(), tls)) {
             List<CatalogState> states = recovery.getSurvivingStates();
-            WorkerSurvey survey = WorkerSurvey.surveyWorkers(states.getLast(), tls);
+            WorkerSurvey survey = surveyor.surveyWorkers(
+                    workerAddresses.stream().map(NodeAddress::parse).toList());
             CatalogState survivor = UncommittedTail.chooseState(states, survey);
             CatalogState recovered = recovery.createRecoveredState(survivor, survey.latestPosition());
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
             if (acceptsLoss) {
                 Path backup = recovery.installState(recovered);
-                String instruction = survey.saveRecovery(recovered, tls)
+                String instruction = surveyor.saveRecovery(recovered)
                         ? "Start all coordinators as usual"
                         : "No worker has saved the recovery, so start this coordinator before the others";
                 System.out.printf("Recovered. %s. The original files are in %s.%n", instruction, backup);

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The transition that accepts the loss of every commit after a surviving state. */
 public final class CatalogRecovery {
-    /** Clients may still hold the ids of lost searches and fits, which must not come to name other models. Ids also jump to the clock, since the lost history may itself have started with a recovery of this state. */
+    /** Clients may still hold the ids of lost searches and fits, which must not come to name other models. Ids jump to the clock, or by these counts if the clock is behind them. */
     private static final long SKIPPED_SEARCH_ID_COUNT = 1_000_000;
 
     private static final long SKIPPED_FIT_ID_COUNT = 100_000_000;
@@ -32,10 +32,11 @@ public final class CatalogRecovery {
                     .build()));
         }
         next.searches = next.searches.skipIds(
-                Math.max(
-                        SKIPPED_SEARCH_ID_COUNT,
-                        TimeUnit.MICROSECONDS.toMillis(timeMicros) - next.searches.lastSearchId()),
-                Math.max(SKIPPED_FIT_ID_COUNT, timeMicros - next.searches.lastFitId()));
+                countSkippedIds(
+                        next.searches.lastSearchId(),
+                        TimeUnit.MICROSECONDS.toMillis(timeMicros),
+                        SKIPPED_SEARCH_ID_COUNT),
+                countSkippedIds(next.searches.lastFitId(), timeMicros, SKIPPED_FIT_ID_COUNT));
         next.lastTableId += SKIPPED_TABLE_ID_COUNT;
         next.lineage = next.lineage.withRecoveryTerm(term);
         return CatalogStateMachine.applyRecord(
@@ -46,5 +47,10 @@ public final class CatalogRecovery {
                         .build(),
                 term,
                 logIndex);
+    }
+
+    /** Ids must not overtake the clock, or two later recoveries of one state would both skip {@code fallbackCount}. */
+    private static long countSkippedIds(long lastId, long clockValue, long fallbackCount) {
+        return clockValue > lastId ? clockValue - lastId : fallbackCount;
     }
 }

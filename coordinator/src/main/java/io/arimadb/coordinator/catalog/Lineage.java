@@ -20,7 +20,7 @@ public record Lineage(
         PSortedMap<Long, Long> lastIndexesByIncarnation,
         PSortedMap<Long, Long> skippedTransactionIds,
         long recoveryTerm) {
-    static final Lineage EMPTY = decodeLineage(StoredCatalog.Lineage.getDefaultInstance());
+    public static final Lineage EMPTY = decodeLineage(StoredCatalog.Lineage.getDefaultInstance());
 
     /** Returns whether the record at {@code logIndex} in {@code incarnation} is part of this history. */
     public boolean includesRecord(long incarnation, long logIndex) {
@@ -60,7 +60,7 @@ public record Lineage(
         return new Lineage(position, lastIndexesByIncarnation, skippedTransactionIds, term);
     }
 
-    StoredCatalog.Lineage toMessage() {
+    public StoredCatalog.Lineage toMessage() {
         return StoredCatalog.Lineage.newBuilder()
                 .setPosition(position)
                 .putAllLastIndexesByIncarnation(lastIndexesByIncarnation)

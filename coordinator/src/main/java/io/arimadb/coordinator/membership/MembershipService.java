@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.RpcCalls;
@@ -96,6 +97,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         private final StreamObserver<DirectoryUpdate> updates;
         private @Nullable Integer workerId;
         private boolean ended;
+        private long sentIncarnation;
 
         HeartbeatObserver(StreamObserver<DirectoryUpdate> updates) {
             this.updates = updates;
@@ -121,6 +123,13 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
             membership.recordHeartbeat(streamId, heartbeat);
             if (snapshot.version > heartbeat.getDirectoryVersion()) {
                 updates.onNext(snapshot.getUpdateSince(heartbeat.getDirectoryVersion()));
+            }
+            Lineage lineage = catalog.getLocalState().getLineage();
+            if (lineage.position().getIncarnation() != sentIncarnation) {
+                sentIncarnation = lineage.position().getIncarnation();
+                updates.onNext(DirectoryUpdate.newBuilder()
+                        .setLineage(lineage.toMessage())
+                        .build());
             }
             newPosition.ifPresent(position -> updates.onNext(
                     DirectoryUpdate.newBuilder().setCatalogPosition(position).build()));

@@ -22,18 +22,32 @@ public final class UncommittedTail {
         if (survey.latestPosition().getTerm() <= last.getLineage().position().getTerm()) {
             return last;
         }
+        int committedIndex = IntStream.range(0, states.size())
+                .filter(index ->
+                        survey.isCommitted(states.get(index).getLineage().position()))
+                .max()
+                .orElse(0);
+        return chooseByBlocks(states.subList(committedIndex, states.size()), survey);
+    }
+
+    /** Of the entries that a later leader lacked, only insertions of stored blocks are kept, since that leader may have been rolled back. */
+    private static CatalogState chooseByBlocks(List<CatalogState> states, WorkerSurvey survey) {
+        long lastTerm = states.getLast().getLineage().position().getTerm();
+        boolean isDiscarded = survey.lineage().position().getTerm() > lastTerm
+                && survey.lineage().recoveryTerm() <= lastTerm;
         long[] missingCounts = states.stream()
-                .mapToLong(state -> countMissingRows(state, survey))
+                .mapToLong(state -> countMissingRows(state, survey, isDiscarded))
                 .toArray();
         // A missing block may also have been committed and later compacted. It ends the log only if it would replace
         // stored rows.
         int chosenIndex = IntStream.range(0, states.size() - 1)
-                .filter(index -> missingCounts[index + 1] > missingCounts[index]
-                        && removesRows(states.get(index), states.get(index + 1)))
+                .filter(index -> removesRows(states.get(index), states.get(index + 1))
+                        && (isDiscarded || missingCounts[index + 1] > missingCounts[index]))
                 .findFirst()
                 .orElse(states.size() - 1);
         for (int index = chosenIndex - 1; index >= 0; index--) {
-            long increase = missingCounts[index + 1] - missingCounts[index];
+            // Otherwise the blocks may have moved to a worker that gave no answer.
+            long increase = survey.isComplete() || isDiscarded ? missingCounts[index + 1] - missingCounts[index] : 0;
             // New blocks that are stored, or old ones that were released, show that this entry and the earlier ones
             // committed.
             if (increase < 0 || (increase == 0 && addsBlocks(states.get(index), states.get(index + 1)))) {
@@ -46,12 +60,13 @@ public final class UncommittedTail {
         return states.get(chosenIndex);
     }
 
-    /** A block counts only if one of its replicas has answered. */
-    private static long countMissingRows(CatalogState state, WorkerSurvey survey) {
+    /** Unless {@code countsUnreachable}, a block counts only if one of its replicas has answered. */
+    private static long countMissingRows(CatalogState state, WorkerSurvey survey, boolean countsUnreachable) {
         return state.getTables().stream()
                 .flatMap(table -> table.getBlocks().stream())
                 .filter(block -> !survey.storedBlockIds().contains(block.id())
-                        && !Collections.disjoint(state.getReplicas(block.id()), survey.workerIds()))
+                        && (countsUnreachable
+                                || !Collections.disjoint(state.getReplicas(block.id()), survey.workerIds())))
                 .mapToLong(BlockEntry::rowCount)
                 .sum();
     }

@@ -21,6 +21,18 @@ class RecoveredIdsTest {
         }
     }
 
+    @Test
+    void secondRecoveryOfARecoveredCatalogSkipsTheIdsOfTheFirst() {
+        try (InMemoryCatalog catalog = new InMemoryCatalog(1)) {
+            CatalogState recovered = recoverCatalog(catalog.read(), FIRST_MICROS);
+            SearchRegistry first = recoverCatalog(recovered, FIRST_MICROS + 10_000_000).searches;
+            SearchRegistry second = recoverCatalog(recovered, FIRST_MICROS + 20_000_000).searches;
+
+            assertThat(second.lastSearchId()).isGreaterThan(first.lastSearchId() + 1000);
+            assertThat(second.lastFitId()).isGreaterThan(first.lastFitId() + 100_000);
+        }
+    }
+
     private static CatalogState recoverCatalog(CatalogState survivor, long timeMicros) {
         return CatalogRecovery.createRecoveredState(survivor, timeMicros / 1000, timeMicros + 1, 1, timeMicros);
     }

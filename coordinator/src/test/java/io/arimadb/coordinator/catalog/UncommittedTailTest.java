@@ -87,6 +87,65 @@ class UncommittedTailTest {
         assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
     }
 
+    @Test
+    void blockThatMayHaveMovedToAnUnreachableWorkerProvesNothing() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 100, 199));
+        fixture.dropTable(TABLE);
+        states.add(catalog.read());
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
+                Lineage.EMPTY,
+                Set.of(1, 2),
+                Set.of(),
+                List.of("worker 3"));
+
+        assertThat(states.indexOf(UncommittedTail.chooseState(states, survey))).isEqualTo(1);
+    }
+
+    /** The replacement's block is missing either because it was aborted, or because it was committed and later compacted. */
+    @Test
+    void witnessedLineageDecidesWhetherAReplacementWasCommitted() {
+        var _ = recordState(() -> fixture.commitStatements(
+                ADMINISTRATOR,
+                TableStatements.deleteRange(getTable(), new KeyRange(0, 9)),
+                TableStatements.appendBlocks(getTable(), List.of(fixture.createBlock(0, 9)))));
+        BlockId laterId = recordState(() -> fixture.appendRows(TABLE, 200, 299));
+
+        assertThat(chooseIndexByLineage(2, committedId, laterId)).isEqualTo(2);
+        assertThat(chooseIndexByLineage(0, committedId, laterId)).isZero();
+    }
+
+    @Test
+    void discardedDropIsLeftOutAlthoughTheTableHasLostABlock() {
+        fixture.dropTable(TABLE);
+        states.add(catalog.read());
+
+        assertThat(chooseIndexByLineage(0)).isZero();
+        assertThat(chooseIndexByLineage(1, committedId)).isEqualTo(1);
+    }
+
+    /** Gives each state its index as the position, in an incarnation that a later leader ended at {@code lastCommittedIndex}. */
+    private int chooseIndexByLineage(int lastCommittedIndex, BlockId... storedIds) {
+        List<CatalogState> positionedStates = new ArrayList<>();
+        for (CatalogState state : states) {
+            StateBuilder builder = new StateBuilder(state);
+            builder.lineage = Lineage.EMPTY.withPosition(CatalogPosition.newBuilder()
+                    .setTerm(1)
+                    .setIncarnation(1)
+                    .setLogIndex(positionedStates.size())
+                    .build());
+            positionedStates.add(new CatalogState(builder));
+        }
+        CatalogPosition latest = CatalogPosition.newBuilder()
+                .setTerm(LATER_TERM)
+                .setIncarnation(3)
+                .setLogIndex(100)
+                .build();
+        Lineage lineage = positionedStates.get(lastCommittedIndex).getLineage().withPosition(latest);
+        return positionedStates.indexOf(UncommittedTail.chooseState(
+                positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
+    }
+
     /** Returns the table's newest block after {@code commit}. */
     private BlockId recordState(Runnable commit) {
         commit.run();
@@ -104,6 +163,7 @@ class UncommittedTailTest {
                 states,
                 new WorkerSurvey(
                         CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
+                        Lineage.EMPTY,
                         Set.of(answeringWorkerId),
                         Set.of(storedIds),
                         List.of())));

@@ -167,6 +167,48 @@ class RecoveryTest {
         assertThat(listBlockFiles()).containsAll(blockFiles);
     }
 
+    @Test
+    void recoveryFindsBlocksThatMovedToAWorkerThatJoinedLater() throws Exception {
+        cluster = ProcessCluster.start(3, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+        createTable();
+        insertRows(2, 0, 499, 0);
+        ProcessNode survivor = cluster.getCoordinators().get(2);
+        survivor.kill();
+        Path backup = Files.move(
+                survivor.getDataDirectory().resolve("catalog"),
+                cluster.getDirectory().resolve("backup"));
+        cluster.addWorkers(1);
+        ProcessNode laterWorker = cluster.getWorkers().getLast();
+        runSql(0, "SELECT * FROM arimadb_decommission_worker(1)");
+        await().atMost(TIMEOUT)
+                .until(() -> runSql(0, "SELECT min(worker_id) FROM arimadb_segments"), List.of("2")::equals);
+        cluster.getCoordinators().forEach(ProcessNode::kill);
+        // Garbage collection may not have reached the surplus copy yet.
+        for (Path file : listBlockFiles()) {
+            Files.deleteIfExists(file);
+        }
+        MoreFiles.deleteRecursively(
+                survivor.getDataDirectory().resolve("catalog"), RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(backup, survivor.getDataDirectory().resolve("catalog"));
+
+        assertThat(runRecover(survivor).checkSuccess())
+                .contains("Kept: 1 tables")
+                .doesNotContain("rows of table", "no answer");
+        cluster.getWorkers().getFirst().kill();
+        assertThat(runRecover(survivor).checkSuccess()).contains("Unknown: 500 rows of table");
+        Instant recoveryTime = Instant.now();
+        String laterAddress = LocalCluster.HOST + ":" + laterWorker.getSpec().rpcPort();
+        assertThat(runRecover(survivor, "--accept-loss", "--workers", laterAddress)
+                        .checkSuccess())
+                .doesNotContain("rows of table");
+
+        assertThat(readWitnessedTime(laterWorker)).isAfter(recoveryTime);
+        cluster.startStoppedNodes();
+        await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .until(() -> runSql(0, "SELECT count(value) FROM load"), List.of("500")::equals);
+    }
+
     private static Instant readWitnessedTime(ProcessNode worker) throws IOException {
         CatalogPosition position = CatalogPositions.FILE_FORMAT.readMessage(
                 worker.getDataDirectory().resolve("catalog-position"));

@@ -6,15 +6,21 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.CatalogSummary;
+import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
+import io.arimadb.rpc.proto.WitnessSummary;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,24 +29,36 @@ import java.util.function.Supplier;
  */
 public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplBase implements AutoCloseable {
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+    private static final MessageFile<CatalogSummary> SUMMARY_FORMAT =
+            new MessageFile<>(0x41525753, 1, CatalogSummary.parser());
 
     private final Path file;
+    private final Path summaryFile;
+    private final IntSupplier workerId;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread saverThread;
     private final Supplier<String> clusterId;
     private final Object fileLock = new Object();
     private volatile CatalogPosition latestPosition;
+    private volatile CatalogSummary latestSummary;
 
     /** Guarded by {@link #fileLock}. */
     private CatalogPosition savedPosition;
+    /** Guarded by {@link #fileLock}. */
+    private CatalogSummary savedSummary;
 
     /** @param clusterId that of this worker; empty before its first registration */
-    CatalogWitness(Path dataDirectory, Supplier<String> clusterId) {
+    CatalogWitness(Path dataDirectory, Supplier<String> clusterId, IntSupplier workerId) {
+        this.workerId = workerId;
         this.clusterId = clusterId;
         file = dataDirectory.resolve("catalog-position");
         savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
                 .orElse(CatalogPosition.getDefaultInstance());
         latestPosition = savedPosition;
+        summaryFile = dataDirectory.resolve("catalog-summary");
+        savedSummary = RpcCalls.call(() -> SUMMARY_FORMAT.findMessage(summaryFile))
+                .orElse(CatalogSummary.getDefaultInstance());
+        latestSummary = savedSummary;
         saverThread = Thread.ofPlatform().daemon().name("catalog-witness").start(this::savePositions);
     }
 
@@ -54,6 +72,19 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         }
     }
 
+    synchronized void recordLineage(StoredCatalog.Lineage lineage) {
+        if (CatalogPositions.isAfter(
+                lineage.getPosition(), latestSummary.getLineage().getPosition())) {
+            latestSummary = latestSummary.toBuilder().setLineage(lineage).build();
+        }
+    }
+
+    synchronized void recordAddresses(Map<Integer, String> addressesByWorkerId) {
+        latestSummary = latestSummary.toBuilder()
+                .putAllWorkerAddresses(addressesByWorkerId)
+                .build();
+    }
+
     @Override
     public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
         RpcCalls.respond(observer, this::getLatestPosition);
@@ -62,15 +93,31 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     @Override
     public void savePosition(CatalogPosition position, StreamObserver<CatalogPosition> observer) {
         RpcCalls.respond(observer, () -> {
-            if (!position.getClusterId().equals(clusterId.get())) {
-                throw new ArimadbException(
-                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the position belongs to cluster \"%s\", but this worker to cluster \"%s\""
-                                .formatted(position.getClusterId(), clusterId.get()));
-            }
+            checkClusterId(position);
             recordPosition(position);
             return saveAtLeast(position);
         });
+    }
+
+    @Override
+    public void saveRecovery(CatalogPosition recovery, StreamObserver<CatalogPosition> observer) {
+        RpcCalls.respond(observer, () -> {
+            checkClusterId(recovery);
+            recordRecovery(recovery);
+            saveSummary();
+            return saveAtLeast(recovery);
+        });
+    }
+
+    @Override
+    public void getSummary(Acknowledgement request, StreamObserver<WitnessSummary> observer) {
+        RpcCalls.respond(
+                observer,
+                () -> WitnessSummary.newBuilder()
+                        .setWorkerId(workerId.getAsInt())
+                        .setLatestCommit(getLatestCommit())
+                        .setCatalog(latestSummary)
+                        .build());
     }
 
     @Override
@@ -80,10 +127,46 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
     }
 
     private void savePositions() {
-        GuardedTask saving = new GuardedTask("save the catalog position", () -> saveAtLeast(latestPosition));
+        GuardedTask saving = new GuardedTask("save the catalog position", () -> {
+            saveAtLeast(latestPosition);
+            saveSummary();
+        });
         for (boolean isClosed = false; !isClosed; ) {
             isClosed = Uninterruptibles.awaitUninterruptibly(closed, SAVE_INTERVAL);
             saving.run();
+        }
+    }
+
+    private void checkClusterId(CatalogPosition position) {
+        if (!position.getClusterId().equals(clusterId.get())) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the position belongs to cluster \"%s\", but this worker to cluster \"%s\""
+                            .formatted(position.getClusterId(), clusterId.get()));
+        }
+    }
+
+    private synchronized CatalogPosition getLatestCommit() {
+        return latestPosition.equals(latestSummary.getRecovery())
+                ? latestSummary.getCommitBeforeRecovery()
+                : latestPosition;
+    }
+
+    private synchronized void recordRecovery(CatalogPosition recovery) {
+        latestSummary = latestSummary.toBuilder()
+                .setCommitBeforeRecovery(getLatestCommit())
+                .setRecovery(recovery)
+                .build();
+        recordPosition(recovery);
+    }
+
+    private void saveSummary() throws IOException {
+        synchronized (fileLock) {
+            CatalogSummary summary = latestSummary;
+            if (!summary.equals(savedSummary)) {
+                SUMMARY_FORMAT.replaceFile(summaryFile, summary);
+                savedSummary = summary;
+            }
         }
     }
 

@@ -71,7 +71,7 @@ public final class WorkerMembership implements AutoCloseable {
             Supplier<List<SegmentUsage>> segmentUsage,
             LongSupplier lostBlockCount) {
         this.identityFile = new IdentityFile(dataDirectory);
-        this.witness = new CatalogWitness(dataDirectory, this::getClusterId);
+        this.witness = new CatalogWitness(dataDirectory, this::getClusterId, this::getWorkerId);
         this.address = advertisedAddress;
         this.channels = channels;
         this.directory = directory;
@@ -216,6 +216,7 @@ public final class WorkerMembership implements AutoCloseable {
             Map<Integer, NodeAddress> addresses = new HashMap<>(directory.getAddresses());
             update.getAddressesMap().forEach((workerId, text) -> addresses.put(workerId, NodeAddress.parse(text)));
             directory.update(addresses);
+            witness.recordAddresses(update.getAddressesMap());
             directoryVersion = update.getVersion();
         }
     }
@@ -232,6 +233,7 @@ public final class WorkerMembership implements AutoCloseable {
         @Override
         public void onNext(DirectoryUpdate update) {
             applyUpdate(update);
+            witness.recordLineage(update.getLineage());
             witness.recordPosition(update.getCatalogPosition());
             isAccepted = true;
             refusedLoopNames.remove(loopName);

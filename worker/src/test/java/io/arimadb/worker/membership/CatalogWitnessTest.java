@@ -7,11 +7,15 @@ import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
+import io.arimadb.rpc.proto.WitnessSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,7 +24,7 @@ class CatalogWitnessTest {
 
     @Test
     void savesTheLatestPositionOfItsClusterBeforeItReplies(@TempDir Path directory) throws IOException {
-        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own");
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
                 RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
                 RpcChannels channels = new RpcChannels(null)) {
             var stub = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())));
@@ -33,6 +37,36 @@ class CatalogWitnessTest {
             assertThatThrownBy(() -> stub.savePosition(createPosition("other", 8)))
                     .hasMessageContaining("belongs to cluster \"other\"");
             assertThat(witness.getLatestPosition()).isEqualTo(latest);
+        }
+    }
+
+    @Test
+    void summarySurvivesARestartAndOmitsRecoveriesThatNoCommitFollows(@TempDir Path directory) {
+        StoredCatalog.Lineage lineage = StoredCatalog.Lineage.newBuilder()
+                .setPosition(createPosition("own", 5))
+                .build();
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1)) {
+            witness.recordAddresses(Map.of(2, "later:7000"));
+            witness.recordLineage(lineage);
+            witness.recordLineage(StoredCatalog.Lineage.getDefaultInstance());
+            witness.recordPosition(createPosition("own", 7));
+        }
+
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
+                RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
+                RpcChannels channels = new RpcChannels(null)) {
+            var stub = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())));
+            Acknowledgement request = Acknowledgement.getDefaultInstance();
+            var _ = stub.saveRecovery(createPosition("own", 100));
+            var _ = stub.saveRecovery(createPosition("own", 200));
+
+            WitnessSummary summary = stub.getSummary(request);
+            assertThat(summary.getCatalog().getWorkerAddressesMap()).isEqualTo(Map.of(2, "later:7000"));
+            assertThat(summary.getCatalog().getLineage()).isEqualTo(lineage);
+            assertThat(summary.getLatestCommit().getLogIndex()).isEqualTo(7);
+            assertThat(stub.getPosition(request).getLogIndex()).isEqualTo(200);
+            witness.recordPosition(createPosition("own", 201));
+            assertThat(stub.getSummary(request).getLatestCommit().getLogIndex()).isEqualTo(201);
         }
     }
 
