@@ -19,18 +19,16 @@ query translator. Only the parsers checked the range of times.
 A result column says whether it is a stored numeric. `RowAssembler` casts to the declared type, and checks the range of times.
 `Casts` holds the rounding rules, which the query functions call too. It also trims a `character` value, as the cast does.
 
+A literal with an offset can give a `timestamptz` within a day of the years 1 to 9999, and a zone can move an ordinary one there, so
+its text has the year 10000 or `BC`. The parser now reads those forms, within the range that the binary format accepts.
+
 ## Test
 
 `AssignmentTest`.
 
-Open, not attempted: the text of a `timestamptz` whose year in the session's zone is 0 or 10000 cannot be read back.
-`readsTheTextOfTheLastTimestampInAnEasternZone` is expected to fail.
-
 ## Cost
 
-A `float8` that INSERT assigns to a numeric column keeps 15 digits, as in PostgreSQL. A `timestamptz` within a day of the years 0
-or 10000 is still accepted, because a literal with an offset can give it; its export loads only in a time zone in which its year
-is in range.
+A `float8` that INSERT assigns to a numeric column keeps 15 digits, as in PostgreSQL.
 
 ## Failed or rejected attempts
 

@@ -1,5 +1,7 @@
 package io.arimadb.sql.type;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.time.LocalDate;
@@ -7,26 +9,34 @@ import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 
 /**
  * Parses ISO 8601 dates and times from the text in {@code bytes[start, end)}.
  *
- * <p>The grammar is {@code YYYY-MM-DD [HH:MM[:SS[.fraction]]] [Z | offset | zone name]}. It reads bytes directly because
- * COPY calls it for every row.
+ * <p>The grammar is {@code YYYY-MM-DD [HH:MM[:SS[.fraction]]] [Z | offset | zone name] [BC]}. Outside the years 1 to 9999,
+ * only the values that a table can hold are read. It reads bytes directly because COPY calls it for every row.
  */
 public final class DateTimeParser {
     private static final int MAX_OFFSET_HOURS = 15;
+    private static final byte[] ERA_SUFFIX = " BC".getBytes(US_ASCII);
+    private static final byte[] LAST_YEAR_PREFIX = "10000-".getBytes(US_ASCII);
 
     private final byte[] bytes;
     private final int start;
+    private final int textEnd;
+
+    /** The end of the text before {@link #ERA_SUFFIX}. */
     private final int end;
+
     private final PgType type;
     private int position;
 
     private DateTimeParser(byte[] bytes, int start, int end, PgType type) {
         this.bytes = bytes;
         this.start = start;
-        this.end = end;
+        this.textEnd = end;
+        this.end = hasBytes(ERA_SUFFIX, end - ERA_SUFFIX.length) ? end - ERA_SUFFIX.length : end;
         this.type = type;
         this.position = start;
     }
@@ -37,12 +47,14 @@ public final class DateTimeParser {
         long epochDay = parser.readDate();
         parser.readOptionalTime();
         parser.readZone(ZoneOffset.UTC);
+        parser.checkSyntax(DateTimes.isDayInRange(epochDay));
         return epochDay;
     }
 
     /** Returns microseconds since midnight. A zone is accepted and ignored. */
     static long parseTime(byte[] bytes, int start, int end) {
         DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIME);
+        parser.checkSyntax(!parser.hasEraSuffix());
         parser.skipSpaces();
         long micros = parser.readTime();
         parser.readZone(ZoneOffset.UTC);
@@ -54,7 +66,7 @@ public final class DateTimeParser {
         DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIMESTAMP);
         long localMicros = parser.readDateTime();
         parser.readZone(ZoneOffset.UTC);
-        return localMicros;
+        return parser.checkRange(localMicros);
     }
 
     /** Returns microseconds since 1970 UTC. Text without a zone is in {@code defaultZone}. */
@@ -62,10 +74,25 @@ public final class DateTimeParser {
         DateTimeParser parser = new DateTimeParser(bytes, start, end, PgType.TIMESTAMPTZ);
         long localMicros = parser.readDateTime();
         ZoneId zone = parser.readZone(defaultZone);
-        if (zone instanceof ZoneOffset offset) {
-            return localMicros - offset.getTotalSeconds() * DateTimes.MICROS_PER_SECOND;
-        }
-        return DateTimes.toEpochMicros(DateTimes.toInstant(DateTimes.toLocalDateTime(localMicros), zone));
+        return parser.checkRange(
+                zone instanceof ZoneOffset offset
+                        ? localMicros - offset.getTotalSeconds() * DateTimes.MICROS_PER_SECOND
+                        : DateTimes.toEpochMicros(DateTimes.toInstant(DateTimes.toLocalDateTime(localMicros), zone)));
+    }
+
+    private long checkRange(long epochMicros) {
+        checkSyntax(DateTimes.isDayInRange(Math.floorDiv(epochMicros, DateTimes.MICROS_PER_DAY)));
+        return epochMicros;
+    }
+
+    private boolean hasEraSuffix() {
+        return end < textEnd;
+    }
+
+    private boolean hasBytes(byte[] expected, int offset) {
+        return offset >= start
+                && offset + expected.length <= textEnd
+                && Arrays.equals(bytes, offset, offset + expected.length, expected, 0, expected.length);
     }
 
     private long readDateTime() {
@@ -74,13 +101,14 @@ public final class DateTimeParser {
 
     private long readDate() {
         skipSpaces();
-        int year = readNumber(4, 4);
+        int yearOfEra = readNumber(4, hasBytes(LAST_YEAR_PREFIX, position) ? 5 : 4);
+        int year = hasEraSuffix() ? 1 - yearOfEra : yearOfEra;
         char separator = position < end && bytes[position] == '/' ? '/' : '-';
         boolean hasSeparator = acceptByte(separator);
         int month = readNumber(hasSeparator ? 1 : 2, 2);
         checkSyntax(!hasSeparator || acceptByte(separator));
         int day = readNumber(hasSeparator ? 1 : 2, 2);
-        checkField(year >= 1
+        checkField(yearOfEra >= 1
                 && month >= 1
                 && month <= 12
                 && day >= 1
@@ -179,7 +207,7 @@ public final class DateTimeParser {
     }
 
     private ArimadbException createSyntaxError() {
-        return TextValues.createSyntaxError(type, TextValues.decodeUtf8(bytes, start, end));
+        return TextValues.createSyntaxError(type, TextValues.decodeUtf8(bytes, start, textEnd));
     }
 
     private void checkField(boolean isValid) {
@@ -187,7 +215,7 @@ public final class DateTimeParser {
             throw new ArimadbException(
                     ErrorCode.DATETIME_FIELD_OVERFLOW,
                     "date/time field value out of range: "
-                            + TextValues.quoteForMessage(TextValues.decodeUtf8(bytes, start, end)));
+                            + TextValues.quoteForMessage(TextValues.decodeUtf8(bytes, start, textEnd)));
         }
     }
 }

@@ -105,10 +105,8 @@ public final class DateTimes {
         boolean isStorable = switch (value) {
             case LocalDate date -> date.toEpochDay() > MIN_EPOCH_DAY && date.toEpochDay() < MAX_EPOCH_DAY;
             case LocalDateTime time -> time.getYear() >= 1 && time.toLocalDate().toEpochDay() < MAX_EPOCH_DAY;
-            case Instant instant -> {
-                long epochDay = LocalDate.ofInstant(instant, ZoneOffset.UTC).toEpochDay();
-                yield epochDay >= MIN_EPOCH_DAY && epochDay <= MAX_EPOCH_DAY;
-            }
+            case Instant instant ->
+                isDayInRange(LocalDate.ofInstant(instant, ZoneOffset.UTC).toEpochDay());
             default -> true;
         };
         if (!isStorable) {
@@ -117,9 +115,13 @@ public final class DateTimes {
         }
     }
 
+    /** Returns whether {@code epochDay} is in the years 1 to 9999, or is the day before or after them. */
+    static boolean isDayInRange(long epochDay) {
+        return epochDay >= MIN_EPOCH_DAY && epochDay <= MAX_EPOCH_DAY;
+    }
+
     private static void checkRange(long postgresDay, long binaryValue) {
-        long epochDay = postgresDay + POSTGRES_EPOCH_DAY;
-        if (epochDay < MIN_EPOCH_DAY || epochDay > MAX_EPOCH_DAY) {
+        if (!isDayInRange(postgresDay + POSTGRES_EPOCH_DAY)) {
             throw new ArimadbException(
                     ErrorCode.DATETIME_FIELD_OVERFLOW,
                     "binary date/time value " + binaryValue + " is outside the years 1 to 9999");

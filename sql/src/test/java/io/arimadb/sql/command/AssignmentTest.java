@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** INSERT and CREATE TABLE AS store what the explicit cast gives. */
 class AssignmentTest extends SqlTestBase {
@@ -52,12 +51,24 @@ class AssignmentTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-assignment-conversions.md", withExceptions = AssertionError.class)
     void readsTheTextOfTheLastTimestampInAnEasternZone() throws SQLException {
         execute("CREATE TABLE t (ts timestamptz); INSERT INTO t VALUES ('9999-12-31 23:59+00')");
         execute("SET TIME ZONE 'Australia/Melbourne'");
 
         assertThatCode(() -> execute("INSERT INTO t SELECT ts::text FROM t")).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "Pacific/Kiritimati", "Asia/Manila", "America/Los_Angeles"})
+    void textOfExtremeTimestampsKeepsTheirValues(String timeZone) throws SQLException {
+        execute(
+                "CREATE TABLE t (ts timestamptz); INSERT INTO t VALUES ('0001-01-01 00:00+15'), ('9999-12-31 23:59-15')");
+        execute("SET TIME ZONE '%s'".formatted(timeZone));
+
+        assertThat(execute("INSERT INTO t SELECT ts::text FROM t WHERE ts::text::timestamptz = ts"))
+                .isEqualTo(2);
+        assertSqlError("0A000", () -> execute("INSERT INTO t VALUES ('10000-01-02 00:00+00')"));
+        assertSqlError("0A000", () -> execute("INSERT INTO t VALUES ('0001-12-30 23:59+00 BC')"));
     }
 
     @Test
