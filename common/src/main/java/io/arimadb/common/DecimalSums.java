@@ -5,7 +5,7 @@ import java.math.RoundingMode;
 
 /** Sums of decimal numbers that are held in doubles. */
 public final class DecimalSums {
-    private static final int SIGNIFICANT_DIGIT_COUNT = 15;
+    public static final int SIGNIFICANT_DIGIT_COUNT = 15;
 
     private DecimalSums() {}
 
@@ -18,10 +18,15 @@ public final class DecimalSums {
         if (!Double.isFinite(sum) || !Double.isFinite(magnitudeSum) || sum == 0) {
             return sum;
         }
-        BigDecimal magnitude = BigDecimal.valueOf(Math.max(Math.abs(sum), magnitudeSum));
-        int scale = SIGNIFICANT_DIGIT_COUNT - (magnitude.precision() - magnitude.scale());
+        int scale = getExactScale(Math.max(Math.abs(sum), magnitudeSum));
         return scale < 0
                 ? sum
                 : new BigDecimal(sum).setScale(scale, RoundingMode.HALF_EVEN).doubleValue();
+    }
+
+    /** Returns the scale of the 15th digit of the finite {@code magnitude}. */
+    public static int getExactScale(double magnitude) {
+        BigDecimal decimal = BigDecimal.valueOf(magnitude);
+        return SIGNIFICANT_DIGIT_COUNT - (decimal.precision() - decimal.scale());
     }
 }

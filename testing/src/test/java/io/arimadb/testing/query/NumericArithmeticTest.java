@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -25,7 +26,8 @@ class NumericArithmeticTest {
         assumeTrue(PostgresServer.isInstalled());
         servers = new ServerPair();
         Random random = new Random(1);
-        servers.executeOnBoth("CREATE TABLE meter_totals (ts bigint, total numeric, balance numeric, units integer)");
+        servers.executeOnBoth(
+                "CREATE TABLE meter_totals (ts bigint, total numeric, balance numeric, units integer, p integer)");
         servers.executeOnBoth(IntStream.range(0, 2000)
                 .mapToObj(index -> "(%d, %s, %s, %d)"
                         .formatted(
@@ -65,6 +67,72 @@ class NumericArithmeticTest {
 
         assertThat(comparison.expected().isSuccess()).isTrue();
         assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "floor(balance ^ 2 * 1000000)",
+                "power(balance, 3)",
+                "1.1 ^ units",
+                "0.2 ^ (-units)",
+                "sqrt(balance * balance)",
+                "(balance * balance) ^ 1.5",
+                "log(1.01, 1.01 ^ units)",
+                "log(abs(balance) + 2, (abs(balance) + 2) ^ 2)",
+                "round(ln(1 + units / 1e9) * 1e9, 12)"
+            })
+    void functionsComputeInDecimal(String expression) {
+        matchesPostgres("SELECT (%s)::float8::text FROM meter_totals ORDER BY ts".formatted(expression));
+    }
+
+    /** PostgreSQL rounds a quotient too, so the reference is an equal expression whose quotient is exact. */
+    @ParameterizedTest
+    @CsvSource({"balance / 12 * 3, balance / 4", "balance / 60 * 30, balance / 2", "balance / 3 + (3 - balance) / 3, 1"
+    })
+    void roundingErrorOfAQuotientCancels(String expression, String exactExpression) {
+        String template = "SELECT (%1$s)::float8::text, round(%1$s, 2)::text FROM meter_totals ORDER BY ts";
+
+        assertThat(servers.compareQuery(template.formatted(expression)).actual().rows())
+                .isNotEmpty()
+                .isEqualTo(servers.compareQuery(template.formatted(exactExpression))
+                        .expected()
+                        .rows());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "balance RANGE BETWEEN 0.1 PRECEDING AND 0.1 FOLLOWING",
+                "balance DESC RANGE BETWEEN 0.3 PRECEDING AND 700.07 FOLLOWING",
+                "balance RANGE BETWEEN 0.1 FOLLOWING AND 900.9 FOLLOWING",
+                "balance DESC RANGE BETWEEN 900.9 PRECEDING AND 500.1 PRECEDING",
+                "nullif(units, 1) / 10.0 RANGE BETWEEN 0.1 PRECEDING AND 0 FOLLOWING",
+                "round(balance, 1) RANGE 1 / 10.0 PRECEDING",
+                "CASE units WHEN 0 THEN 'NaN' WHEN 1 THEN 'Infinity' ELSE balance END RANGE 0.1 PRECEDING"
+            })
+    void rangeFrameHasDecimalBounds(String window) {
+        matchesPostgres("SELECT count(*) OVER (ORDER BY %s) FROM meter_totals ORDER BY ts".formatted(window));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "percentile_cont(0.5) WITHIN GROUP (ORDER BY 12 / units)",
+                "percentile_disc(0.5) WITHIN GROUP (ORDER BY ts / units DESC)",
+                "mode() WITHIN GROUP (ORDER BY 12 / units)",
+                "string_agg(ts::text, ',' ORDER BY 12 / units, ts)",
+                "percentile_cont(units / 4.0) WITHIN GROUP (ORDER BY ts)"
+            })
+    void filterGuardsSortKeysButNotFractions(String aggregate) {
+        matchesPostgres("SELECT %s FILTER (WHERE units <> 0 AND ts > 9) FROM meter_totals GROUP BY units ORDER BY units"
+                .formatted(aggregate));
+    }
+
+    @Test
+    void percentileIgnoresAColumnWithTheNameOfItsLambdaParameter() {
+        matchesPostgres(
+                "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY p), percentile_disc(0.5) WITHIN GROUP (ORDER BY ts) FROM meter_totals");
     }
 
     @Test

@@ -1,16 +1,10 @@
 package io.arimadb.sql.query.builtin;
 
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.DecimalSums;
 import io.arimadb.common.ErrorCode;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.util.function.BinaryOperator;
 
 /** Floating-point arithmetic in which, as in PostgreSQL, an overflow to infinity or an underflow to zero is an error. */
 public final class FloatFunctions {
-    private static final MathContext QUOTIENT_DIGITS = new MathContext(18);
-
     private FloatFunctions() {}
 
     public static double addDoubles(double left, double right) {
@@ -30,42 +24,6 @@ public final class FloatFunctions {
             NumericFunctions.checkDivisor(divisor);
         }
         return checkRange(dividend / divisor, isFiniteNonZero(dividend) && Double.isFinite(divisor));
-    }
-
-    public static double addDecimals(double left, double right) {
-        return recomputeAsDecimals(left, right, addDoubles(left, right), BigDecimal::add);
-    }
-
-    public static double subtractDecimals(double left, double right) {
-        return addDecimals(left, -right);
-    }
-
-    public static double multiplyDecimals(double left, double right) {
-        return recomputeAsDecimals(left, right, multiplyDoubles(left, right), BigDecimal::multiply);
-    }
-
-    public static double divideDecimals(double dividend, double divisor) {
-        return recomputeAsDecimals(
-                dividend,
-                divisor,
-                divideDoubles(dividend, divisor),
-                (left, right) -> left.divide(right, QUOTIENT_DIGITS));
-    }
-
-    /** Returns the sum of some numerics. Only {@code plainSum} is right if one of them is infinite. */
-    public static double chooseDecimalSum(double plainSum, double compensatedSum, double magnitudeSum) {
-        return Double.isFinite(magnitudeSum) ? DecimalSums.removeBinaryError(compensatedSum, magnitudeSum) : plainSum;
-    }
-
-    /** A numeric in a double stands for its shortest decimal. Computing on those keeps a result of 15 digits exact. */
-    private static double recomputeAsDecimals(
-            double left, double right, double binaryResult, BinaryOperator<BigDecimal> operator) {
-        return Double.isFinite(left) && Double.isFinite(right)
-                ? checkOverflow(
-                        operator.apply(BigDecimal.valueOf(left), BigDecimal.valueOf(right))
-                                .doubleValue(),
-                        true)
-                : binaryResult;
     }
 
     /** Rounding a double's sum, product or quotient of two reals gives the correctly rounded real. */

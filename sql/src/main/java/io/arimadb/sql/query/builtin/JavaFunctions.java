@@ -40,6 +40,7 @@ public final class JavaFunctions {
             DateTimeFields.class,
             DateTimeFunctions.class,
             DateTimeTemplates.class,
+            DecimalArithmetic.class,
             FloatFunctions.class,
             IntervalFunctions.class,
             NumberTemplates.class,

@@ -10,6 +10,7 @@ import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.builtin.DecimalArithmetic;
 import io.arimadb.sql.query.builtin.FloatFunctions;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.RowType;
@@ -85,7 +86,7 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
                         case "avg" -> {
                             double sum = getCheckedSum(column, false).doubleValue();
                             yield isDeclaredNumeric
-                                    ? FloatFunctions.divideDecimals(sum, (double) column.valueCount())
+                                    ? DecimalArithmetic.divideDecimals(sum, (double) column.valueCount())
                                     : sum / column.valueCount();
                         }
                         // A scan accepts dates and timestamps in their stored form.

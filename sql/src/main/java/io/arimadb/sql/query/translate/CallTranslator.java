@@ -263,14 +263,13 @@ final class CallTranslator {
         }
         Call resolved = Call.resolveCall(name, arguments);
         Optional<Node> condition = call.findNode(call.hasClass("WINDOW") ? "filter_expr" : "filter");
-        String filter = "";
-        if (condition.isPresent()) {
-            String conditionSql = ExpressionTranslator.translateCondition(condition.get(), "FILTER", scope);
-            filter = " FILTER (WHERE " + conditionSql + ")";
-            if (!condition.get().containsMatch(node -> BuiltInFunctions.isVolatile(node) || node.isQuery())) {
-                resolved = guardArguments(resolved, call.getArguments(), conditionSql);
-            }
-        }
+        Optional<String> conditionSql =
+                condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope));
+        String filter = conditionSql.map(sql -> " FILTER (WHERE " + sql + ")").orElse("");
+        Optional<String> guardSql = condition
+                .filter(root -> !root.containsMatch(node -> BuiltInFunctions.isVolatile(node) || node.isQuery()))
+                .flatMap(_ -> conditionSql);
+        resolved = guardArguments(resolved, call, guardSql);
         boolean isDistinct = call.isTrue("distinct");
         if (isDistinct && call.hasClass("WINDOW")) {
             throw Errors.createUnsupportedError("DISTINCT in a window function");
@@ -285,7 +284,10 @@ final class CallTranslator {
             Expr value = ExpressionTranslator.translateExpression(key.getNode("expression"), scope);
             // With DISTINCT, DuckDB requires the key to be an argument as it is passed.
             int index = Lists.transform(arguments, Expr::sql).indexOf(value.sql());
-            String sql = (index < 0 ? value : resolved.arguments().get(index)).sql();
+            String sql = (index < 0
+                            ? guardValue(value, key.getNode("expression"), guardSql)
+                            : resolved.arguments().get(index))
+                    .sql();
             // A percentile ignores NULLs, so they must follow the values that it counts.
             keys.add(
                     name.startsWith("quantile_")
@@ -309,19 +311,29 @@ final class CallTranslator {
                 filter + (call.hasClass("WINDOW") ? WindowTranslator.translateWindow(call, scope) : "")));
     }
 
-    /** DuckDB computes the arguments of an aggregate also for the rows that its FILTER rejects, where they may fail. */
-    private static Call guardArguments(Call call, List<Node> argumentNodes, String conditionSql) {
-        List<Expr> arguments = new ArrayList<>(call.arguments());
-        for (int index = 0; index < argumentNodes.size(); index++) {
-            Node node = argumentNodes.get(index);
-            Expr argument = arguments.get(index);
-            if (!node.hasClass("COLUMN_REF") && ExpressionTranslator.readsColumn(node)) {
-                arguments.set(
-                        index,
-                        Expr.of("(CASE WHEN %s THEN %s END)".formatted(conditionSql, argument.sql()), argument.type()));
+    /** Guards the arguments that are computed for each row. The fraction of a percentile is computed for each group. */
+    private static Call guardArguments(Call resolved, Node call, Optional<String> guardSql) {
+        List<Expr> arguments = new ArrayList<>(resolved.arguments());
+        if (ORDERED_SET_AGGREGATES.contains(call.getFunctionName())) {
+            arguments.add(guardValue(
+                    arguments.removeLast(), getSortKeys(call).getFirst().getNode("expression"), guardSql));
+        } else {
+            List<Node> nodes = call.getArguments();
+            for (int index = 0; index < nodes.size(); index++) {
+                arguments.set(index, guardValue(arguments.get(index), nodes.get(index), guardSql));
             }
         }
-        return new Call(call.template(), arguments, call.parameterCount(), call.type());
+        return new Call(resolved.template(), arguments, resolved.parameterCount(), resolved.type());
+    }
+
+    /** DuckDB computes the arguments and sort keys of an aggregate also for the rows that its FILTER rejects, where they may fail. */
+    private static Expr guardValue(Expr value, Node node, Optional<String> guardSql) {
+        boolean isComputedPerRow = !node.hasClass("COLUMN_REF")
+                && (ExpressionTranslator.readsColumn(node)
+                        || ExpressionTranslator.containsOutsideSubqueries(node, BuiltInFunctions::isAggregate));
+        return isComputedPerRow && guardSql.isPresent()
+                ? Expr.of("(CASE WHEN %s THEN %s END)".formatted(guardSql.get(), value.sql()), value.type())
+                : value;
     }
 
     /** DuckDB merges windows whose arguments are equal, as 1 month and 30 days are. It cannot fold this marker away. */

@@ -71,7 +71,13 @@ final class WindowTranslator {
                                         window)
                         : bound -> bound;
                 bounds.add((hasRangeOffset
-                                ? translateRangeOffset(keys.getFirst(), offset, isSubtracted, makeMonotonic)
+                                ? translateRangeOffset(
+                                        keys.getFirst(),
+                                        offset,
+                                        isSubtracted,
+                                        side.equals("start")
+                                                != orders.getFirst().hasType("DESCENDING"),
+                                        makeMonotonic)
                                 : ExpressionTranslator.castToRowCount(offset, mode))
                         + direction);
             } else {
@@ -120,7 +126,8 @@ final class WindowTranslator {
                 SqlType.of(
                         switch (key.getPgType()) {
                             case INT2, INT4, INT8 -> PgType.INT8;
-                            case FLOAT4, FLOAT8, NUMERIC -> PgType.FLOAT8;
+                            case FLOAT4, FLOAT8 -> PgType.FLOAT8;
+                            case NUMERIC -> PgType.NUMERIC;
                             case DATE, TIMESTAMP -> PgType.TIMESTAMP;
                             case TIMESTAMPTZ -> PgType.TIMESTAMPTZ;
                             case TIME, INTERVAL -> PgType.INTERVAL;
@@ -143,9 +150,17 @@ final class WindowTranslator {
     }
 
     private static String translateRangeOffset(
-            Expr key, Expr offset, boolean isSubtracted, UnaryOperator<String> makeMonotonic) {
+            Expr key, Expr offset, boolean isSubtracted, boolean isLowerBound, UnaryOperator<String> makeMonotonic) {
         if (key.type().isDecimal()) {
             return CastTranslator.castValue(offset, key.type()).sql();
+        }
+        if (key.getPgType() == PgType.NUMERIC) {
+            // A stored numeric is reported as double precision, so its offset may be a float.
+            Expr distance = offset.type().isFloat()
+                    ? CastTranslator.castToNumeric(offset)
+                    : Coercions.coerceValue(offset, PgType.NUMERIC, "RANGE");
+            return "java_adjust_frame_offset(%s, %s, %d, %d)"
+                    .formatted(key.sql(), distance.sql(), isSubtracted ? -1 : 1, isLowerBound ? -1 : 1);
         }
         Expr converted =
                 Coercions.coerceValue(offset, key.type().isNumber() ? key.getPgType() : PgType.INTERVAL, "RANGE");
