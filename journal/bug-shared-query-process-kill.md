@@ -13,4 +13,4 @@ FETCH of the other users in that process failed with `53000`.
 
 **Cost.** The canceled statement computes until then, and there can be twice as many processes. Once that many drain, a further one is killed as before.
 
-A shared process that passes its memory limit is still killed with all its statements; see [bug-shared-query-process-memory.md](bug-shared-query-process-memory.md).
+A shared process that passes its memory limit is still killed, and its statements are executed again; see [bug-shared-query-process-memory.md](bug-shared-query-process-memory.md).

@@ -70,20 +70,28 @@ public final class QueryProcessPool implements AutoCloseable {
         final long startNanos = System.nanoTime();
         boolean isReady;
         /**
-         * Its socket has been deleted, or a statement has ignored its cancellation. It serves its open statements, and does not
-         * count toward the pool's size.
+         * Its socket has been deleted, a statement has ignored its cancellation, or it is dedicated. It serves its open
+         * statements, and does not count toward the pool's size.
          */
         boolean isDraining;
+
+        /** It was started for one user's retries, and accepts only those. */
+        boolean isDedicated;
 
         Member(QueryProcess process) {
             this.process = process;
         }
 
         boolean isUsable() {
-            return isReady
-                    && !isDraining
-                    && process.isAlive()
-                    && leases.stream().noneMatch(lease -> lease.isCanceled);
+            return isReady && !isDraining && isHealthy();
+        }
+
+        boolean isHealthy() {
+            return process.isAlive() && leases.stream().noneMatch(lease -> lease.isCanceled);
+        }
+
+        boolean hasLease(UserIdentity user, boolean readsTables) {
+            return leases.stream().anyMatch(lease -> lease.user.equals(user) && lease.readsTables == readsTables);
         }
 
         boolean hasEnded() {
@@ -116,6 +124,7 @@ public final class QueryProcessPool implements AutoCloseable {
         private final UserIdentity user;
         private final boolean readsTables;
         private volatile boolean isCanceled;
+        private volatile boolean wasShared;
         private volatile boolean isComputing = true;
         private volatile long lastResultNanos;
 
@@ -129,6 +138,11 @@ public final class QueryProcessPool implements AutoCloseable {
             return member.process;
         }
 
+        /** Returns whether the process has had another user's statement during this lease. */
+        boolean wasShared() {
+            return wasShared;
+        }
+
         boolean isComputing() {
             return isComputing;
         }
@@ -139,7 +153,11 @@ public final class QueryProcessPool implements AutoCloseable {
         }
 
         private boolean isActive() {
-            return readsTables && (isComputing || System.nanoTime() - lastResultNanos < IDLE_DELAY.toNanos());
+            return readsTables && !isIdle();
+        }
+
+        private boolean isIdle() {
+            return !isComputing && System.nanoTime() - lastResultNanos >= IDLE_DELAY.toNanos();
         }
 
         /** Keeps new statements out of the process until the release, since it may have to be killed. */
@@ -192,9 +210,7 @@ public final class QueryProcessPool implements AutoCloseable {
                 continue;
             }
             if (chosen.isPresent()) {
-                Lease lease = new Lease(chosen.get(), user, readsTables);
-                chosen.get().leases.add(lease);
-                return lease;
+                return addLease(chosen.get(), user, readsTables);
             }
             Optional<String> fault = launcher.findFault();
             if (fault.isPresent() && own.isEmpty()) {
@@ -207,13 +223,81 @@ public final class QueryProcessPool implements AutoCloseable {
             if (!remaining.isPositive()) {
                 throw createRefusal(user, isFull, own.isPresent());
             }
-            try {
-                TimeUnit.NANOSECONDS.timedWait(this, Math.min(remaining.toNanos(), GROWTH_DELAY.toNanos()));
-            } catch (InterruptedException e) {
-                throw Blocking.toCanceled(e);
-            }
+            waitForChange();
         }
         throw new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator is shutting down");
+    }
+
+    /**
+     * Returns a lease of a process that no other user can join. If none can be had, as while idle cursors hold all extra
+     * processes, it is {@link #acquireProcess}.
+     */
+    Lease acquireDedicatedProcess(UserIdentity user, boolean readsTables) {
+        return waitForDedicatedProcess(user, readsTables).orElseGet(() -> acquireProcess(user, readsTables));
+    }
+
+    private synchronized Optional<Lease> waitForDedicatedProcess(UserIdentity user, boolean readsTables) {
+        long startNanos = System.nanoTime();
+        while (!isClosed && System.nanoTime() - startNanos < QUEUE_TIMEOUT.toNanos()) {
+            Optional<Member> own = members.stream()
+                    .filter(member -> member.isDedicated && member.isHealthy() && member.hasLease(user, readsTables))
+                    .findFirst()
+                    .or(this::tryStartDedicatedProcess);
+            if (own.isPresent() && own.get().canStart(readsTables)) {
+                return waitUntilReady(addLease(own.get(), user, readsTables));
+            }
+            if (members.stream()
+                    .noneMatch(member -> member.isDraining
+                            && (member.hasEnded() || member.leases.stream().noneMatch(Lease::isIdle)))) {
+                break;
+            }
+            waitForChange();
+        }
+        return Optional.empty();
+    }
+
+    private Optional<Member> tryStartDedicatedProcess() {
+        Optional<Member> started =
+                canAddExtraProcess() ? launcher.tryStartProcess().map(Member::new) : Optional.empty();
+        started.ifPresent(member -> {
+            member.isDedicated = true;
+            member.isDraining = true;
+            members.add(member);
+        });
+        return started;
+    }
+
+    /** Releases {@code lease} unless it returns it. */
+    private Optional<Lease> waitUntilReady(Lease lease) {
+        boolean isReady = false;
+        try {
+            while (!lease.member.isReady && lease.member.process.isAlive()) {
+                waitForChange();
+            }
+            isReady = lease.member.isReady;
+            return isReady ? Optional.of(lease) : Optional.empty();
+        } finally {
+            if (!isReady) {
+                removeLease(lease);
+            }
+        }
+    }
+
+    private Lease addLease(Member member, UserIdentity user, boolean readsTables) {
+        Lease added = new Lease(member, user, readsTables);
+        member.leases.add(added);
+        if (member.leases.stream().anyMatch(lease -> !lease.user.equals(user))) {
+            member.leases.forEach(lease -> lease.wasShared = true);
+        }
+        return added;
+    }
+
+    private synchronized void waitForChange() {
+        try {
+            TimeUnit.NANOSECONDS.timedWait(this, GROWTH_DELAY.toNanos());
+        } catch (InterruptedException e) {
+            throw Blocking.toCanceled(e);
+        }
     }
 
     /** Describes why new processes do not start, if so. */
@@ -248,8 +332,7 @@ public final class QueryProcessPool implements AutoCloseable {
 
     private Optional<Member> findOwnProcess(UserIdentity user, boolean readsTables) {
         return members.stream()
-                .filter(member -> member.leases.stream()
-                        .anyMatch(lease -> lease.user.equals(user) && lease.readsTables == readsTables))
+                .filter(member -> member.hasLease(user, readsTables))
                 .filter(Member::isUsable)
                 .findFirst();
     }
@@ -276,7 +359,8 @@ public final class QueryProcessPool implements AutoCloseable {
 
     /** Returns whether waiting would not bring another process. */
     private boolean isAtMaximum() {
-        return getPoolSize() == maxProcessCount && members.stream().allMatch(member -> member.isReady);
+        return getPoolSize() == maxProcessCount
+                && members.stream().allMatch(member -> member.isReady || member.isDedicated);
     }
 
     private long getPoolSize() {
@@ -284,29 +368,40 @@ public final class QueryProcessPool implements AutoCloseable {
     }
 
     /** At most as many processes drain as the pool may have, which bounds their memory and their runaway statements. */
+    private boolean canAddExtraProcess() {
+        return members.size() - getPoolSize() < maxProcessCount;
+    }
+
     private synchronized boolean tryDrainSharedProcess(Lease canceled) {
         Member member = canceled.member;
         boolean isShared =
                 member.leases.stream().anyMatch(lease -> !lease.isCanceled && !lease.user.equals(canceled.user));
-        member.isDraining |= isShared && members.size() - getPoolSize() < maxProcessCount;
+        member.isDraining |= isShared && canAddExtraProcess();
         return isShared && member.isDraining;
     }
 
     private synchronized void removeLease(Lease lease) {
         lease.member.leases.remove(lease);
         if (!lease.member.process.isAlive() && members.contains(lease.member)) {
-            restrictedUsers.add(lease.user);
+            restrictUser(lease);
         } else if (lease.member.leases.isEmpty()) {
             lastFreeNanos = System.nanoTime();
         }
         notifyAll();
     }
 
+    /** A draining process gets no further replacement, whose start would lift the restriction. */
+    private void restrictUser(Lease lease) {
+        if (!lease.member.isDraining) {
+            restrictedUsers.add(lease.user);
+        }
+    }
+
     private void monitorProcesses() {
         listProcessesToMeasure().forEach(QueryProcess::enforceMemoryLimit);
         List<Member> ended = removeEndedMembers();
         ended.forEach(member -> member.process.closeProcess());
-        if (ended.stream().anyMatch(member -> !member.isReady)) {
+        if (ended.stream().anyMatch(member -> !member.isReady && !member.isDedicated)) {
             launcher.recordFailure("the process ended before it was ready; see the coordinator's log");
         }
         if (needsProcess()) {
@@ -331,7 +426,7 @@ public final class QueryProcessPool implements AutoCloseable {
         List<Member> ended = members.stream()
                 .filter(member -> member.hasEnded() || (hasSpare && member.isFree() && isOversized(member)))
                 .toList();
-        ended.forEach(member -> member.leases.forEach(lease -> restrictedUsers.add(lease.user)));
+        ended.forEach(member -> member.leases.forEach(this::restrictUser));
         members.removeAll(ended);
         return ended;
     }

@@ -20,8 +20,9 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
         implements Database {
     @Override
     public List<ResultColumn> describeQuery(String sql, Function<String, ScanSource> sourcesByName) {
-        try (RemoteStatement statement = openStatement(_ -> null, sourcesByName)) {
-            return statement.callProcess(Message.of(MessageType.DESCRIBE, sql)).getColumns(0);
+        try (RetryingStatement statement =
+                openStatement(Message.of(MessageType.DESCRIBE, sql), _ -> null, sourcesByName)) {
+            return statement.startStatement().getColumns(0);
         }
     }
 
@@ -31,9 +32,10 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName,
             ZoneId timeZone) {
-        RemoteStatement statement = openStatement(parametersByName, sourcesByName);
+        RetryingStatement statement =
+                openStatement(Message.of(MessageType.EXECUTE, sql, timeZone.getId()), parametersByName, sourcesByName);
         try {
-            var _ = statement.callProcess(Message.of(MessageType.EXECUTE, sql, timeZone.getId()));
+            var _ = statement.startStatement();
             return statement;
         } catch (RuntimeException | Error e) {
             statement.close();
@@ -41,13 +43,19 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
         }
     }
 
-    private RemoteStatement openStatement(
-            Function<String, @Nullable String> parametersByName, Function<String, ScanSource> sourcesByName) {
-        return new RemoteStatement(
-                pool.acquireProcess(context.getUserIdentity(), readsTables),
-                context,
-                budget,
-                parametersByName,
-                sourcesByName);
+    private RetryingStatement openStatement(
+            Message startRequest,
+            Function<String, @Nullable String> parametersByName,
+            Function<String, ScanSource> sourcesByName) {
+        return new RetryingStatement(
+                isDedicated -> new RemoteStatement(
+                        isDedicated
+                                ? pool.acquireDedicatedProcess(context.getUserIdentity(), readsTables)
+                                : pool.acquireProcess(context.getUserIdentity(), readsTables),
+                        context,
+                        budget,
+                        parametersByName,
+                        sourcesByName),
+                startRequest);
     }
 }

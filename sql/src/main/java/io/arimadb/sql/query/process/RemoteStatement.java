@@ -7,7 +7,6 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.query.QueryContext;
-import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.storage.RowBatch;
@@ -15,7 +14,6 @@ import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's end of one statement in a query process. While it waits for a result, it serves the statement's scans. */
-final class RemoteStatement implements RowCursor {
+final class RemoteStatement implements AutoCloseable {
     /** How long a statement may take to stop before its process is killed. */
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -43,10 +41,12 @@ final class RemoteStatement implements RowCursor {
     private final Function<String, ScanSource> sourcesByName;
     private final List<ScanSource> sources = new ArrayList<>();
     private final List<OpenScan> scans = new ArrayList<>();
-    private final StatementConnection connection;
-    private Iterator<List<@Nullable Object>> rows = Collections.emptyIterator();
-    private List<@Nullable Object> row = List.of();
+    private @Nullable StatementConnection connection;
 
+    /** The process has ended, or has reached the memory limit of all its statements. */
+    private boolean hasProcessFailure;
+
+    private boolean hasSideEffect;
     private boolean isClosed;
 
     private record OpenScan(Scan scan, Supplier<Message> pageReader) {}
@@ -63,13 +63,6 @@ final class RemoteStatement implements RowCursor {
         this.reservation = budget.openReservation(context.getUserIdentity(), "a query result");
         this.parametersByName = parametersByName;
         this.sourcesByName = sourcesByName;
-        try {
-            connection = new StatementConnection(lease.getProcess().getSocketPath());
-        } catch (IOException e) {
-            lease.releaseProcess();
-            throw createFailure(e);
-        }
-        Message.of(MessageType.IDENTIFY, id).bufferMessage(connection.writer);
     }
 
     Message callProcess(Message request) {
@@ -80,27 +73,20 @@ final class RemoteStatement implements RowCursor {
         }
         lease.setComputing(false);
         if (response.type() == MessageType.ERROR) {
-            throw new ArimadbException(
-                    ErrorCode.valueOf(response.getValue(0, String.class)), response.getValue(1, String.class));
+            ErrorCode code = ErrorCode.valueOf(response.getValue(0, String.class));
+            hasProcessFailure = code == ErrorCode.OUT_OF_MEMORY;
+            throw new ArimadbException(code, response.getValue(1, String.class));
         }
         return response;
     }
 
-    @Override
-    public boolean next() {
-        if (!rows.hasNext() && !isClosed) {
-            rows = callProcess(Message.of(MessageType.FETCH))
-                    .<List<@Nullable Object>>getList(0)
-                    .iterator();
-        }
-        boolean hasRow = rows.hasNext();
-        row = hasRow ? rows.next() : List.of();
-        return hasRow;
+    boolean isProcessAlive() {
+        return lease.getProcess().isAlive();
     }
 
-    @Override
-    public @Nullable Object getValue(int columnIndex) {
-        return row.get(columnIndex);
+    /** Returns whether another user's statement may have made the last call fail, and a new execution would be harmless. */
+    boolean canRetry() {
+        return hasProcessFailure && lease.wasShared() && !hasSideEffect;
     }
 
     /** A statement that is still computing is stopped in the background, so that its client gets the error at once. */
@@ -110,7 +96,7 @@ final class RemoteStatement implements RowCursor {
             return;
         }
         isClosed = true;
-        if (lease.isComputing()) {
+        if (lease.isComputing() && isProcessAlive()) {
             lease.markCanceled();
             Thread.startVirtualThread(this::stopStatement);
         } else {
@@ -121,7 +107,9 @@ final class RemoteStatement implements RowCursor {
     }
 
     private void stopStatement() {
-        if (!connection.closeConnection(STOP_TIMEOUT, () -> lease.getProcess().sendCancellation(id))) {
+        if (connection != null
+                && !connection.closeConnection(
+                        STOP_TIMEOUT, () -> lease.getProcess().sendCancellation(id))) {
             lease.endIgnoredCancellation();
         }
         lease.releaseProcess();
@@ -130,9 +118,13 @@ final class RemoteStatement implements RowCursor {
     private Message exchangeMessages(Message message) {
         Blocking.checkInterrupted();
         try {
+            if (connection == null) {
+                connection = new StatementConnection(lease.getProcess().getSocketPath());
+                Message.of(MessageType.IDENTIFY, id).bufferMessage(connection.writer);
+            }
             message.writeMessage(connection.writer);
             return Message.readMessage(connection.reader, this::reserveMessage);
-        } catch (ConnectionException e) {
+        } catch (ConnectionException | IOException e) {
             throw createFailure(e);
         }
     }
@@ -146,10 +138,12 @@ final class RemoteStatement implements RowCursor {
 
     private ArimadbException createFailure(Exception cause) {
         Blocking.checkInterrupted();
+        hasProcessFailure = true;
         return lease.getProcess().describeFailure(cause);
     }
 
     private Message handleRequest(Message request) {
+        hasSideEffect |= request.type() == MessageType.SIGNAL_SESSION;
         return switch (request.type()) {
             case GET_PARAMETER ->
                 Message.of(MessageType.RESULT, parametersByName.apply(request.getValue(0, String.class)));

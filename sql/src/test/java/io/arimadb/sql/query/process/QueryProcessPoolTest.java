@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryProcessPoolTest {
     /** Fails as DuckDB's driver does on a file system that is mounted noexec, which a test cannot mount. */
@@ -46,17 +45,6 @@ class QueryProcessPoolTest {
             assertThat(shared.isAlive()).isTrue();
             cursors.forEach(QueryProcessPool.Lease::releaseProcess);
             await().atMost(Duration.ofMinutes(2)).until(() -> !shared.isAlive());
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-shared-query-process-memory.md", withExceptions = AssertionError.class)
-    void usersNeverShareAProcess(@TempDir Path directory) {
-        try (var pool = new QueryProcessPool(QueryProcessMain.class, directory, directory, 3)) {
-            assertThat(IntStream.range(0, 4)
-                            .mapToObj(index -> pool.acquireProcess(new UserIdentity("reader" + index, index), true)
-                                    .getProcess()))
-                    .doesNotHaveDuplicates();
         }
     }
 
