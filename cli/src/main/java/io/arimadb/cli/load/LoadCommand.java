@@ -62,8 +62,9 @@ public final class LoadCommand implements Callable<Integer> {
             Optional<TableSchema> existingSchema = client.findSchema(table);
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst()));
+            List<Integer> seriesColumns = replaceOptions.findSeriesColumns(table, schema);
             List<RowEncoder> encoders = files.parallelStream()
-                    .map(file -> new RowEncoder(file, schema))
+                    .map(file -> new RowEncoder(file, schema, seriesColumns))
                     .toList();
 
             TableLoader loader = new TableLoader(client, table, schema);

@@ -235,7 +235,15 @@ final class LoadOptions {
         return timeOfDayColumn != null ? timeOfDayColumn : getPeriodColumn();
     }
 
-    /** Returns whether a cell of a column that does not hold text is NULL. */
+    /** Returns the value of each --null marker, or NaN. {@code separator} decides a marker such as 9,999. */
+    double[] parseNullNumbers(DecimalSeparator separator) {
+        return nullMarkers.stream()
+                .mapToDouble(
+                        marker -> (separator.accepts(marker) ? separator : separator.getOpposite()).parseOrNaN(marker))
+                .toArray();
+    }
+
+    /** Returns whether a cell of a column that does not hold text is NULL, whatever the file's decimal separator. */
     boolean isMissing(String cell) {
         boolean isStandardMarker = switch (cell.length()) {
             case 0 -> true;

@@ -1,6 +1,9 @@
 package io.arimadb.cli.load;
 
+import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -34,6 +37,14 @@ final class ReplaceOptions {
     /** Returns whether the result depends on the stored rows. */
     boolean readsStoredRows() {
         return isEnabled() && (!replacesRange || !seriesColumns.isEmpty());
+    }
+
+    /** Returns the indexes of --series-columns in {@code schema}. */
+    List<Integer> findSeriesColumns(String table, TableSchema schema) {
+        List<String> names = schema.columns().stream().map(Column::name).toList();
+        return seriesColumns.stream()
+                .map(name -> ColumnNames.getIndex(names, name, table))
+                .toList();
     }
 
     void validate() {

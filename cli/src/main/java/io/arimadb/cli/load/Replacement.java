@@ -6,10 +6,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.ByteStreams;
-import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.InputFile;
-import io.arimadb.storage.Column;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
@@ -18,6 +16,7 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +45,9 @@ final class Replacement {
         @Nullable
         SortedKeys keys;
 
+        /** Where the series is regular at a longer interval than the files are together. */
+        KeyRangeSet coarseRanges = KeyRangeSet.EMPTY;
+
         SortedKeys getKeys() {
             if (keys == null) {
                 keys = new SortedKeys(unsortedKeys.build());
@@ -69,7 +71,8 @@ final class Replacement {
     private final Map<List<@Nullable ByteBuffer>, Series> seriesByIdentifier = new HashMap<>();
     private final LongStream.Builder unsortedLabelHashes = LongStream.builder();
     private final SortedKeys labelHashes;
-    private final LongStream.Builder unsortedKeys = LongStream.builder();
+    private final Map<InputFile, LongStream.Builder> unsortedKeysByFile = new HashMap<>();
+    private final Map<InputFile, Long> maxStepsByFile = new HashMap<>();
     private final SortedKeys keys;
     private final long maxStep;
     private long rowCount;
@@ -80,12 +83,9 @@ final class Replacement {
         this.table = table;
         this.schema = schema;
         this.options = options;
-        List<String> names = schema.columns().stream().map(Column::name).toList();
-        seriesColumns = options.seriesColumns.stream()
-                .map(name -> ColumnNames.getIndex(names, name, table))
-                .toList();
+        seriesColumns = options.findSeriesColumns(table, schema);
         labelColumns = seriesColumns.isEmpty() ? listPossibleLabels(schema) : seriesColumns;
-        absentColumns = IntStream.range(0, names.size())
+        absentColumns = IntStream.range(0, schema.columns().size())
                 .filter(column ->
                         encoders.stream().anyMatch(encoder -> encoder.getSourceColumn(column) == ColumnMapping.ABSENT))
                 .boxed()
@@ -98,15 +98,25 @@ final class Replacement {
         }
         ParallelEncoder.encodeFiles("Checking", encoders, this::addRows);
         labelHashes = new SortedKeys(unsortedLabelHashes.build());
-        keys = new SortedKeys(unsortedKeys.build());
+        keys = new SortedKeys(unsortedKeysByFile.entrySet().stream().flatMapToLong(entry -> {
+            SortedKeys fileKeys = new SortedKeys(entry.getValue().build());
+            maxStepsByFile.put(entry.getKey(), fileKeys.findMaxStep());
+            return fileKeys.streamKeys();
+        }));
         maxStep = keys.findMaxStep();
+        if (!options.replacesTimes) {
+            seriesByIdentifier.values().forEach(series -> series.coarseRanges = findCoarseRanges(series));
+        }
     }
 
     /** Returns the ranges to delete. */
     KeyRangeSet findRanges() {
-        return options.replacesRange
-                ? getExtents()
-                : new KeyRangeSet(SortedKeys.joinClosestRanges(keys.findRuns(maxStep), MAX_RANGE_COUNT));
+        if (options.replacesRange) {
+            return getExtents();
+        }
+        List<KeyRange> ranges = new ArrayList<>(SortedKeys.joinClosestRanges(keys.findRuns(maxStep), MAX_RANGE_COUNT));
+        seriesByIdentifier.values().forEach(series -> ranges.addAll(series.coarseRanges.ranges()));
+        return new KeyRangeSet(SortedKeys.joinClosestRanges(new KeyRangeSet(ranges).ranges(), MAX_RANGE_COUNT));
     }
 
     /**
@@ -131,12 +141,24 @@ final class Replacement {
         }
         if (isAtFileTime) {
             checkHasReplacement(row);
-        } else if (series.getKeys().isBetweenNeighbors(key, maxStep)) {
+        } else if (series.getKeys().isBetweenNeighbors(key, maxStep) || series.coarseRanges.contains(key)) {
             throw new InvalidInputException(
                     "--replace would mix two intervals: %s lies between two consecutive times of the files. To delete all rows from each file's earliest time to its latest, pass --replace-range; to keep the rows between the files' times, pass --replace-times",
                     describeRow(row));
         }
         return isAtFileTime;
+    }
+
+    private KeyRangeSet findCoarseRanges(Series series) {
+        return series.getKeys()
+                .findCoarseRanges(
+                        maxStep,
+                        (range, spacing) -> series.files.stream().anyMatch(file -> {
+                            LongSummaryStatistics extent = requireNonNull(extentsByFile.get(file));
+                            return spacing <= maxStepsByFile.getOrDefault(file, 0L)
+                                    && extent.getMin() <= range.firstKey()
+                                    && range.lastKey() <= extent.getMax();
+                        }));
     }
 
     /** Any column may identify a series, except a number that is the only column beside the time. */
@@ -183,7 +205,9 @@ final class Replacement {
             series.files.add(file);
             if (!options.replacesRange) {
                 series.unsortedKeys.add(row.getKey());
-                unsortedKeys.add(row.getKey());
+                unsortedKeysByFile
+                        .computeIfAbsent(file, _ -> LongStream.builder())
+                        .add(row.getKey());
                 unsortedLabelHashes.add(row.hashKeyAndFields(labelColumns));
                 rowCount++;
             }

@@ -4,6 +4,8 @@ import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.DoubleMath;
+import com.google.common.primitives.Doubles;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FilePart;
@@ -35,22 +37,28 @@ final class RowEncoder {
 
     private final SourceFile file;
     private final DecimalSeparator decimalSeparator;
+    private final double[] nullNumbers;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
     private final int periodColumn;
     /** Null if the times are integers. */
     private final @Nullable KeyParser keyParser;
 
-    /** A column of the table and the index of the file's column that fills it. */
+    /**
+     * A column of the table and the index of the file's column that fills it.
+     *
+     * @param isIdentifier whether the column identifies a series, and --column-type does not confirm that it holds numbers
+     */
     private record Field(
             int index,
             ColumnType type,
             PgType pgType,
             int source,
             boolean isKey,
+            boolean isIdentifier,
             @Nullable TimeParser timeParser) {}
 
-    RowEncoder(SourceFile file, TableSchema schema) {
+    RowEncoder(SourceFile file, TableSchema schema, List<Integer> seriesColumns) {
         this.file = file;
         List<Integer> sources = ColumnMapping.mapColumns(file, schema);
         for (int index = 0; index < sources.size(); index++) {
@@ -61,7 +69,8 @@ final class RowEncoder {
                     ? new TimeParser(
                             type, FormatDetector.detectDateFormat(file, source, false), file.options().timeZone)
                     : null;
-            fields.add(new Field(index, type, ColumnTypes.toPgType(type), source, isKey, timeParser));
+            boolean isIdentifier = seriesColumns.contains(index) && !isDeclaredFloatingPoint(source);
+            fields.add(new Field(index, type, ColumnTypes.toPgType(type), source, isKey, isIdentifier, timeParser));
         }
         keyField = fields.get(schema.timeColumnIndex());
         String secondName = file.options().getSecondTimeColumn();
@@ -79,6 +88,7 @@ final class RowEncoder {
                         .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
                         .map(Field::source)
                         .toList());
+        nullNumbers = file.options().parseNullNumbers(decimalSeparator);
         fields.stream()
                 .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
                 .forEach(this::checkForms);
@@ -140,6 +150,7 @@ final class RowEncoder {
             long rowCount = part.rows.getKeys().getCount();
             try {
                 checkWidth(row);
+                checkIsNoExcludedHeader(row);
                 file.layout().convertRow(row, rowConsumer);
             } catch (InvalidInputException e) {
                 // A row with a valid time is data, whatever its label.
@@ -183,26 +194,32 @@ final class RowEncoder {
                     CellForms.MAX_FORM_COUNT,
                     field.type.getSqlName());
         }
-        boolean isDeclared = file.options().columnTypes.entrySet().stream()
+        if (field.type.isFloatingPoint() && fields.size() > 2 && !isDeclaredFloatingPoint(field.source)) {
+            TypeInference.findIdentifier(file, field.source, field.type)
+                    .or(() -> TypeInference.findMergedIdentifier(file, field.source, keyField.source))
+                    .ifPresent(value -> {
+                        throw file.createValueError(field.source, value, describeIdentifierLoss(field));
+                    });
+        }
+    }
+
+    private boolean isDeclaredFloatingPoint(int source) {
+        return file.options().columnTypes.entrySet().stream()
                 .anyMatch(
                         entry -> ColumnNames.findIndex(file.columnNames(), FileColumnNames.truncateName(entry.getKey()))
-                                        == field.source
+                                        == source
                                 && LoadOptions.parseType(entry.getValue()).isFloatingPoint());
-        if (field.type.isFloatingPoint() && fields.size() > 2 && !isDeclared) {
-            String name = file.columnNames().get(field.source);
-            TypeInference.findIdentifier(file, field.source, field.type).ifPresent(value -> {
-                throw file.createValueError(
-                        field.source,
-                        value,
-                        "the type %s drops leading zeros and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"
-                                .formatted(
-                                        field.type.getSqlName(),
-                                        file.isNewTable()
-                                                ? "pass " + formatOption("--column-type", name + "=text")
-                                                : "use a table in which the column is text",
-                                        formatOption("--column-type", name + "=" + field.type.getSqlName())));
-            });
-        }
+    }
+
+    private String describeIdentifierLoss(Field field) {
+        String name = file.columnNames().get(field.source);
+        return "the type %s drops leading zeros and final zeros of a fraction, and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"
+                .formatted(
+                        field.type.getSqlName(),
+                        file.isNewTable()
+                                ? "pass " + formatOption("--column-type", name + "=text")
+                                : "use a table in which the column is text",
+                        formatOption("--column-type", name + "=" + field.type.getSqlName()));
     }
 
     private Footer.Kind classifyInvalidRow(Row fileRow) {
@@ -265,6 +282,16 @@ final class RowEncoder {
         }
     }
 
+    private void checkIsNoExcludedHeader(Row row) {
+        if (file.layout().isExcludedHeader(row)) {
+            throw file.createCellError(
+                    row,
+                    file.layout().getFileColumnNames().getFirst(),
+                    row.getCell(0),
+                    "the row looks like another header, so the columns after it may differ; load each part of the file separately");
+        }
+    }
+
     private long parseIntegerKey(Row row) {
         try {
             return parseInteger(row.getCell(keyField.source), getSeparator(row, keyField), keyField.pgType);
@@ -279,12 +306,25 @@ final class RowEncoder {
                         field.type.isNumeric() && field.source != ColumnMapping.ABSENT && field.source != periodColumn)
                 .toList();
         return readings.isEmpty()
-                || readings.stream().anyMatch(field -> !file.options().isMissing(row.getCell(field.source)));
+                || readings.stream()
+                        .anyMatch(
+                                field -> !isMissing(file.getValue(row, field.source), field, getSeparator(row, field)));
+    }
+
+    private boolean isMissing(String cell, Field field, DecimalSeparator separator) {
+        if (field.type == ColumnType.TEXT) {
+            return cell.isEmpty();
+        }
+        return file.options().isMissing(cell)
+                || (nullNumbers.length > 0
+                        && field.type.isNumeric()
+                        && field.source != periodColumn
+                        && Doubles.contains(nullNumbers, separator.parseOrNaN(cell)));
     }
 
     private void encodeCell(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
         CopyBuffer buffer = part.rows;
-        if (field.type == ColumnType.TEXT ? cell.isEmpty() : file.options().isMissing(cell)) {
+        if (isMissing(cell, field, separator)) {
             buffer.writeNull();
         } else if (field.timeParser != null) {
             buffer.writeLong(field.type, field.timeParser.parseValue(cell));
@@ -302,6 +342,9 @@ final class RowEncoder {
         if (field.type.isFloatingPoint()) {
             byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
             double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType);
+            if (field.isIdentifier && cell.endsWith("0") && !DoubleMath.isMathematicalInteger(value)) {
+                throw new InvalidInputException("%s", describeIdentifierLoss(field));
+            }
             part.rows.writeDouble(field.type, value);
             part.totals.setValue(field.index, value);
         } else {

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.PeriodColumns;
 import io.arimadb.cli.load.text.PeriodLabel;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class RowLayout {
 
     private final Path path;
     private final List<String> fileColumnNames;
+    private final Set<String> headerLabels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<Integer, Set<String>> filters = new HashMap<>();
     private final List<Integer> dateColumns;
     private final List<Integer> unpivotedColumns;
@@ -43,6 +46,9 @@ final class RowLayout {
             LoadOptions options) {
         this.path = path;
         this.fileColumnNames = fileColumnNames;
+        fileColumnNames.stream()
+                .filter(name -> !DecimalSeparator.isNumber(name))
+                .forEach(headerLabels::add);
         for (String filter : options.filters) {
             List<String> parts = Splitter.on('=').limit(2).splitToList(filter);
             filters.computeIfAbsent(getFileColumn(parts.getFirst()), _ -> new HashSet<>())
@@ -109,9 +115,7 @@ final class RowLayout {
 
     /** Yields no row, one, or with --unpivot one for each period whose cell is not empty. */
     void convertRow(Row row, Consumer<Row> consumer) {
-        if (!filters.isEmpty()
-                && !filters.entrySet().stream()
-                        .allMatch(filter -> filter.getValue().contains(row.getCell(filter.getKey())))) {
+        if (isExcluded(row)) {
             return;
         }
         if (dateColumns.isEmpty() && unpivotedColumns.isEmpty()) {
@@ -140,6 +144,23 @@ final class RowLayout {
                                 : isCopiedNumber(row, column)));
             }
         }
+    }
+
+    /** Returns whether --where excludes a row without a reading that repeats two column names, or has only labels. */
+    boolean isExcludedHeader(Row row) {
+        if (!isExcluded(row)) {
+            return false;
+        }
+        long nameCount = row.cells().stream().filter(headerLabels::contains).count();
+        return nameCount >= 2
+                ? !row.resemblesReading()
+                : row.getWidth() == fileColumnNames.size() && !row.hasValues() && row.isNote();
+    }
+
+    private boolean isExcluded(Row row) {
+        return !filters.isEmpty()
+                && !filters.entrySet().stream()
+                        .allMatch(filter -> filter.getValue().contains(row.getCell(filter.getKey())));
     }
 
     private boolean isCopiedNumber(Row fileRow, int column) {

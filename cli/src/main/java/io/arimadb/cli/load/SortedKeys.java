@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,17 +11,25 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The keys of a set of rows, with duplicates. */
 final class SortedKeys {
+    /** Scattered corrections seldom have this many equal spacings in a row. */
+    private static final int MIN_EQUAL_SPACING_COUNT = 8;
+
     private final long[] keys;
     private final BitSet matchedIndexes = new BitSet(0);
 
     SortedKeys(LongStream unsortedKeys) {
         keys = unsortedKeys.toArray();
         Arrays.parallelSort(keys);
+    }
+
+    LongStream streamKeys() {
+        return Arrays.stream(keys);
     }
 
     boolean contains(long key) {
@@ -61,7 +70,7 @@ final class SortedKeys {
         }
         long median = spacings[(spacings.length - 1) / 2];
         long stepCount = Arrays.stream(spacings)
-                .filter(spacing -> Math.abs(spacing - median) <= median / 8)
+                .filter(spacing -> isSimilarSpacing(spacing, median))
                 .count();
         return 2 * stepCount > spacings.length ? median + median / 8 : 0;
     }
@@ -77,6 +86,32 @@ final class SortedKeys {
             }
         }
         return ranges;
+    }
+
+    /** Returns the spacings above {@code maxStep} that satisfy {@code isStep}, or belong to a long run of similar ones. */
+    KeyRangeSet findCoarseRanges(long maxStep, BiPredicate<KeyRange, Long> isStep) {
+        List<KeyRange> ranges = new ArrayList<>();
+        long runFirstKey = 0;
+        long runSpacing = 0;
+        int runLength = 0;
+        for (int index = 1; index < keys.length; index++) {
+            long spacing = getSpacing(index);
+            if (spacing == 0) {
+                continue;
+            }
+            if (!isSimilarSpacing(spacing, runSpacing)) {
+                runFirstKey = keys[index - 1];
+                runSpacing = spacing;
+                runLength = 0;
+            }
+            boolean isLongRun = ++runLength >= MIN_EQUAL_SPACING_COUNT;
+            KeyRange range = new KeyRange(isLongRun ? runFirstKey : keys[index - 1], keys[index]);
+            if (spacing > maxStep && (isLongRun || isStep.test(range, spacing))) {
+                boolean extendsLast = !ranges.isEmpty() && ranges.getLast().overlaps(range);
+                ranges.add(extendsLast ? ranges.removeLast().span(range) : range);
+            }
+        }
+        return new KeyRangeSet(ranges);
     }
 
     /** Covers sorted, disjoint {@code ranges} with at most {@code maxCount}, by closing all but the largest gaps. */
@@ -100,6 +135,10 @@ final class SortedKeys {
                             : joined.removeLast().span(range));
         }
         return joined;
+    }
+
+    private static boolean isSimilarSpacing(long spacing, long step) {
+        return Math.abs(spacing - step) <= step / 8;
     }
 
     private long[] sortSpacings() {

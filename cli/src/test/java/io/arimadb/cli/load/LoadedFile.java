@@ -39,7 +39,7 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         SourceFile file = SourceFile.open(path, options, List.of(), existingSchema, notices::add);
         TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
-        RowEncoder encoder = new RowEncoder(file, schema);
+        RowEncoder encoder = new RowEncoder(file, schema, List.of());
         ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.decodeRows(rows.getBytes()));
         result.notices.addAll(notices);
         return result;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows of a file are readings, and which date each belongs to. */
 class RowSelectionTest {
@@ -33,6 +34,21 @@ class RowSelectionTest {
                         .rows())
                 .containsExactly("1|day|x|5", "2|a=b|x|6");
         assertThatThrownBy(() -> loadIntoNewTable(file, "--where=tariff")).hasMessageContaining("COLUMN=VALUE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ts,zone,price,mw", "Zone,TS,MW,Price", "Zeit,Gebiet,Preis,Leistung"})
+    void whereDoesNotHideAnotherHeader(String secondHeader) throws Exception {
+        Path file = writeFile("ts,zone,mw,price", List.of("1,N,900,40", "1,S,800,40", secondHeader, "2,N,40,900"));
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--where=zone=N"))
+                .hasMessageContainingAll("line 4", "another header");
+    }
+
+    @Test
+    void whereSkipsEqualHeadersSubtotalsAndLabelsThatNameColumns() throws Exception {
+        String header = "ts,zone,unit,mw";
+        Path file = writeFile(header, List.of("1,N,MW,9", "1,zone,MW,8", "Total,,MW,17", header, "2,N,MW,7"));
+        assertThat(loadIntoNewTable(file, "--where=zone=N").rows()).containsExactly("1|N|MW|9", "2|N|MW|7");
     }
 
     @ParameterizedTest

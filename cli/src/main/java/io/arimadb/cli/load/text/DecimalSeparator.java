@@ -1,6 +1,7 @@
 package io.arimadb.cli.load.text;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
 import io.arimadb.cli.client.InvalidInputException;
 import java.util.regex.Pattern;
 
@@ -57,6 +58,12 @@ public enum DecimalSeparator {
                     "expected a number with the decimal separator '%s' (see --decimal-separator)", character);
         }
         throw new InvalidInputException("expected a number");
+    }
+
+    /** Returns NaN if {@code text} is not a number in this convention. */
+    public double parseOrNaN(String text) {
+        Double value = accepts(text) ? Doubles.tryParse(normalizeNumber(text)) : null;
+        return value == null ? Double.NaN : value;
     }
 
     private boolean hasOnlyPlainCharacters(String text) {

@@ -1,0 +1,98 @@
+package io.arimadb.testing.commands;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A replacing load neither merges two series nor mixes two intervals. */
+class ReplacedSeriesTest {
+    private final ProcessCluster cluster = ProcessCluster.getShared();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesIdentifierWithFinalZeroUnlessItIsText() throws Exception {
+        Path first = writeFile(formatRows("1.1", 0, 1, 10));
+        Path second = writeFile(formatRows("1.10", 0, 1, 10));
+        assertThat(replaceRows("dotted_text", second).stderr()).contains("line 2", "--column-type feeder=text");
+        replaceRows("dotted_text --column-type feeder=text", second).checkSuccess();
+        replaceRows("dotted_text", first).checkSuccess();
+        assertThat(countRows("dotted_text")).isEqualTo(20);
+
+        replaceRows("dotted_float", first).checkSuccess();
+        assertThat(replaceRows("dotted_float", second).stderr()).contains("identifiers could become equal");
+        replaceRows("dotted_float", writeFile(formatRows("2.0", 0, 1, 10))).checkSuccess();
+        assertThat(countRows("dotted_float")).isEqualTo(20);
+        assertThat(replaceRows("dotted_float --column-type feeder=float8", second)
+                        .checkSuccess())
+                .contains("Deleted 10 rows");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-dotted-identifiers.md")
+    void keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns() throws Exception {
+        Path file = writeFile(formatRows("1.10", 0, 1, 10));
+        Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append", file)
+                .checkSuccess();
+        replaceRows("dotted_append", writeFile(formatRows("1.1", 0, 1, 10))).checkSuccess();
+        assertThat(countRows("dotted_append")).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mixed_files, a, 4, true", "mixed_times, a, 12, false", "mixed_series, b, 12, false"})
+    void refusesLongerIntervalBesideMoreRowsOfShorterOne(
+            String table, String otherFeeder, int coarseCount, boolean hasTwoFiles) throws Exception {
+        replaceRows(table, writeFile(formatRows("a", 0, 15, 48))).checkSuccess();
+        String coarseRows = formatRows("a", 0, 60, coarseCount);
+        String fineRows = formatRows(otherFeeder, otherFeeder.equals("a") ? 9000 : 0, 15, 100);
+        Path[] files = hasTwoFiles
+                ? new Path[] {writeFile(coarseRows), writeFile(fineRows)}
+                : new Path[] {writeFile(coarseRows + fineRows)};
+        assertThat(replaceRows(table, files).stderr()).contains("would mix two intervals");
+        assertThat(countRows(table)).isEqualTo(48);
+
+        replaceRows(table + " --replace-range", files).checkSuccess();
+        long expectedCount = countRows(table);
+        assertThat(replaceRows(table, files).checkSuccess()).contains("Deleted " + (coarseCount + 100) + " rows");
+        assertThat(countRows(table)).isEqualTo(expectedCount);
+    }
+
+    private static String formatRows(String feeder, int firstKey, int step, int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(index -> (firstKey + index * step) + "," + feeder + ",0.5\n")
+                .collect(joining());
+    }
+
+    private Path writeFile(String rows) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "rows", ".csv"), "ts,feeder,mw\n" + rows);
+    }
+
+    private Programs.Result replaceRows(String tableAndOptions, Path... files) throws IOException {
+        return Arimadb.runCommand(
+                cluster.getClientEnvironment(),
+                "load --replace --series-columns feeder --table " + tableAndOptions,
+                (Object[]) files);
+    }
+
+    private long countRows(String table) throws SQLException {
+        try (Client client = new Client(cluster.connect())) {
+            return client.executeQuery("SELECT count(*) AS row_count FROM " + table)
+                    .getColumn("row_count", Long.class)
+                    .getFirst();
+        }
+    }
+}
