@@ -19,7 +19,7 @@ window gets a marker that depends on its text. `greatest` and `least` fold with 
 and `&&` on interval arrays, and a correlated reference to an interval that is a USING column or one of several grouping keys.
 
 A model that tested this fix found two remnants, with `sql_correlated_interval_remnants`. `x.*` of an outer relation now uses the
-copy, and a reference to the only grouping key is refused if an aggregate of that query has a subquery.
+copy, and a reference to the only grouping key is refused if a subquery in an aggregate of that query may read it.
 
 ## Test
 

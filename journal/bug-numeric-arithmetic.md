@@ -19,12 +19,18 @@ The four operators compute on the shortest decimals of their operands. A sum is 
 the 15th digit of the sum of its absolute values. Rounding now moves a value to 15 digits only if that is at most one unit in the
 last place away. A computed argument is evaluated only where its FILTER holds, unless the filter is volatile or has a subquery.
 
-Open: a division in a subquery that a CASE guards, or in the select list of an inner query whose result an outer query filters,
-can still fail with 22012. It gives an error, never a wrong result. A stored numeric also keeps its documented limit of 15 digits.
+DuckDB evaluates a subquery for all rows, before a CASE around it. `CaseGuard` makes a zero divisor in the subquery NULL where the CASE
+does not reach it. It evaluates the condition only for a zero divisor. Of 608 generated queries of this form, 541 failed, and then one.
+
+`variance` and `stddev` of totals near 100,000 were wrong from the 12th digit. `DecimalMoments` computes them from exact sums.
+
+Open: 22012 can still be raised if the CASE's condition has an aggregate, a subquery or a column that the divisor lacks, if a FILTER or
+its aggregate has a subquery, or if a join filters the inner query that divides. PostgreSQL promises no order for the last. These give an
+error, never a wrong result. A stored numeric also keeps its documented limit of 15 digits.
 
 ## Test
 
-`NumericArithmeticTest`. Its `caseGuardsADivisionInASubquery` is expected to fail.
+`NumericArithmeticTest`. Its `caseOnAnotherColumnGuardsADivisionInASubquery` and `filterWithASubqueryGuardsADivision` are expected to fail.
 
 ## Cost
 
@@ -32,10 +38,14 @@ Each operator on such a numeric is a Java call with decimal arithmetic, and the 
 of twice. On 3e6 rows and a loaded machine, three runs each,
 `sum(n * 1.1)` went from 0.7 to 1.1 s to 2.9 to 3.0 s, and a grouped `sum(n)` from 0.6 to 0.7 s to 1.0 to 1.4 s. A sum on the workers
 did not change measurably.
-`stddev` and `variance` of integers and numerics have 15 digits.
+`stddev` of an integer or numeric went from 0.4 to 0.7 s to 7.5 to 7.7 s, and over a sliding window from 3.8 to 28.5 s (one run each). That of a
+`double precision` is unchanged.
 
 ## Failed or rejected attempts
 
 Rejected on paper for the subquery: passing each outer column as `CASE WHEN guard THEN column END` makes DuckDB evaluate the
 subquery on NULL for the guarded rows, and `12 / coalesce(v, 0)` would then fail where it works today. DuckDB decorrelates every
 subquery, and has no per-row evaluation to fall back on.
+
+Wrapping the subquery in `SELECT * FROM (...) WHERE guard` left 199 of 391 generated queries failing, mostly where the division is below a join
+or an aggregate. A guard on further columns would make DuckDB evaluate the subquery once for each of their values.

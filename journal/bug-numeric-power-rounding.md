@@ -27,7 +27,8 @@ that was read, one for each expression, a quotient or root does not terminate, a
 
 ## Cost
 
-`sqrt`, `ln` and `log` of a numeric are Java calls, and an operator on a quotient computes twice.
+`sqrt`, `ln` and `log` of a numeric are Java calls, and an operator on a quotient computes twice. On 3e6 rows and a loaded machine, one
+run each, `sqrt(n)` went from 0.6 to 4.1 s, `log(n + 1)` from 0.6 to 3.0 s, and `n / 3 * 7` from 1.9 to 4.8 s.
 
 ## Failed or rejected attempts
 

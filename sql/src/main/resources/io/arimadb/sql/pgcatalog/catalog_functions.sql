@@ -34,7 +34,7 @@ CREATE MACRO list_relation_names() AS TABLE
         (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension');
 CREATE MACRO postgres_to_regclass(requested) AS (
     SELECT min(relation_id) FROM list_relation_names()
-    WHERE relation_name = parse_identifier(regexp_replace(requested, '^"?(public|pg_catalog)"?\.', '')));
+    WHERE relation_name = parse_identifier(regexp_replace(requested, '^"?(public|pg_catalog)"?\.', '', 'i')));
 CREATE MACRO get_relation_id(requested) AS coalesce(
     TRY_CAST(requested AS UINTEGER),
     postgres_to_regclass(requested::VARCHAR),

@@ -41,6 +41,12 @@ class QueryExecutionTest extends SqlTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"1::foo.int4", "'{1}'::public.int4[]", "'pg_class'::foo.regclass", "'pg_tables'::regclass"})
+    void refusesTypesOfOtherSchemasAndSystemViewsWithoutOid(String expression) {
+        assertSqlError("0A000", () -> execute("SELECT " + expression));
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT CASE (:call) WHEN -1 THEN 1 WHEN -2 THEN 2 END",

@@ -135,8 +135,63 @@ class NumericArithmeticTest {
                 "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY p), percentile_disc(0.5) WITHIN GROUP (ORDER BY ts) FROM meter_totals");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "var_pop(total)",
+                "variance(-total)",
+                "variance(units + 4000000000000000000)",
+                "var_pop(balance)",
+                "stddev_pop(total) FILTER (WHERE ts % 5 < 2)",
+                "round(var_samp(DISTINCT units - 2), 12)",
+                "stddev(total) FILTER (WHERE ts = 7)",
+                "var_pop(CASE WHEN ts = 7 THEN 'NaN' ELSE total END)",
+                "round(stddev(balance / 1e30) * 1e30, 6)"
+            })
+    void dispersionIsExact(String aggregate) {
+        matchesPostgres(
+                "SELECT (%s)::float8::text FROM meter_totals GROUP BY ts / 5 ORDER BY ts / 5".formatted(aggregate));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE WHEN units = 0 OR balance < 0 THEN 0 ELSE (SELECT sum(g / units) FROM generate_series(1, 9) g) END",
+                "CASE units WHEN 0 THEN 0 WHEN 2 THEN 1 ELSE (SELECT (SELECT 12 % (units * (units - 2)))) END",
+                "CASE WHEN units > 0 AND ts > 5 THEN CASE WHEN 12 / units > 3 THEN 6 IN (SELECT 12 / units) END END"
+            })
+    void caseGuardsEachKindOfSubquery(String expression) {
+        matchesPostgres("SELECT %s FROM meter_totals ORDER BY ts".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE WHEN units <> 1 THEN (SELECT 12 / units) END",
+                "CASE WHEN units <> 0 THEN sum((SELECT 12 / units)) OVER () END"
+            })
+    void divisionThatIsReachedStillFails(String expression) {
+        ServerPair.Comparison comparison = servers.compareQuery("SELECT %s FROM meter_totals".formatted(expression));
+
+        assertThat(comparison.actual().sqlState())
+                .isEqualTo(comparison.expected().sqlState())
+                .isEqualTo("22012");
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bug-numeric-arithmetic.md", withExceptions = AssertionError.class)
+    void caseOnAnotherColumnGuardsADivisionInASubquery() {
+        matchesPostgres(
+                "SELECT CASE WHEN units <> 0 THEN (SELECT 12 / other.units FROM meter_totals other WHERE other.ts = m.ts) END FROM meter_totals m ORDER BY ts");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-numeric-arithmetic.md", withExceptions = AssertionError.class)
+    void filterWithASubqueryGuardsADivision() {
+        matchesPostgres("SELECT sum(12 / units) FILTER (WHERE units > (SELECT 0)) FROM meter_totals");
+    }
+
+    @Test
     void caseGuardsADivisionInASubquery() {
         matchesPostgres("SELECT CASE WHEN units <> 0 THEN (SELECT 12 / units) END FROM meter_totals ORDER BY ts");
     }

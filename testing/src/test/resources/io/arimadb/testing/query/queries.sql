@@ -256,3 +256,5 @@ SELECT width_bucket(0.29, 0, 1, 100), width_bucket(0.29::float8, 0, 1, 100), wid
 SELECT count(*) OVER (ORDER BY x RANGE 0.1 PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 0.05 PRECEDING AND 1 FOLLOWING) FROM (VALUES (0.3), (0.4)) k(x) ORDER BY x;
 SELECT 'readings'::regclass::text AS table_name, 'pg_class'::regclass::text AS catalog_name, 'int4'::regtype::text AS type_name;
 SELECT has_function_privilege(0, 'EXECUTE') IS NOT FALSE AS is_allowed;
+SELECT (SELECT d * 2) AS doubled, sum((SELECT i)) AS total FROM (VALUES (1, interval '1 day'), (2, '25 hours')) v(i, d) GROUP BY d ORDER BY d;
+SELECT to_regclass('PUBLIC.readings') IS NULL AS is_missing, 1::pg_catalog.int4;

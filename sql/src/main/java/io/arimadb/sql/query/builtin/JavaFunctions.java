@@ -41,6 +41,7 @@ public final class JavaFunctions {
             DateTimeFunctions.class,
             DateTimeTemplates.class,
             DecimalArithmetic.class,
+            DecimalMoments.class,
             FloatFunctions.class,
             IntervalFunctions.class,
             NumberTemplates.class,

@@ -61,6 +61,10 @@ final class DuckDbErrors {
             new Rule("Conversion Error: (.*out of range.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
             new Rule("Conversion Error: (.*)", ErrorCode.INVALID_TEXT_REPRESENTATION, "$1"),
             new Rule("Out of Range Error: (.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
+            new Rule(
+                    "Invalid Input Error: (relation \"(?:pg_|information_schema\\.).*) does not exist",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "the oid of system $1 is not supported"),
             new Rule("Invalid Input Error: (relation .* does not exist)", ErrorCode.UNDEFINED_TABLE, "$1"),
             new Rule("Invalid Input Error: (unrecognized configuration.*)", ErrorCode.UNDEFINED_OBJECT, "$1"),
             new Rule("Invalid (?:Input|type) Error: (.*)", ErrorCode.INVALID_PARAMETER_VALUE, "$1"),

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
-import com.google.common.collect.Streams;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
@@ -26,7 +25,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleBinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,25 +119,35 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
         List<ColumnFilter> filters = input.evaluateFilters(execution);
         Supplier<Aggregates> result = Suppliers.memoize(() -> ranges.stream()
                 .map(range -> tables.aggregateRows(input.tableName(), range, filters, columnIndexes))
-                .reduce(AggregateSource::mergeRanges)
+                .reduce(this::mergeRanges)
                 .orElse(new Aggregates(
                         0, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(0, null, null, null)))));
         return createRowType().toScanSource(1, () -> Stream.of(result.get()));
     }
 
-    private static Aggregates mergeRanges(Aggregates first, Aggregates second) {
+    private Aggregates mergeRanges(Aggregates first, Aggregates second) {
         return new Aggregates(
                 first.rowCount() + second.rowCount(),
-                Streams.zip(first.columns().stream(), second.columns().stream(), AggregateSource::mergeColumns)
+                IntStream.range(0, first.columns().size())
+                        .mapToObj(index -> mergeColumns(
+                                getColumnIndexes().get(index),
+                                first.columns().get(index),
+                                second.columns().get(index)))
                         .toList());
     }
 
-    private static ColumnAggregates mergeColumns(ColumnAggregates first, ColumnAggregates second) {
+    private ColumnAggregates mergeColumns(int columnIndex, ColumnAggregates first, ColumnAggregates second) {
         long valueCount = first.valueCount() + second.valueCount();
         if (first.sum() == null || second.sum() == null) {
             ColumnAggregates present = first.sum() == null ? second : first;
             return new ColumnAggregates(valueCount, present.sum(), present.min(), present.max());
         }
+        DoubleBinaryOperator adder = aggregates.stream()
+                        .anyMatch(aggregate -> aggregate.readsColumn()
+                                && aggregate.columnIndex() == columnIndex
+                                && aggregate.isDeclaredNumeric())
+                ? DecimalArithmetic::addDecimals
+                : Double::sum;
         Ordering<Number> order = Ordering.from(
                 first.sum() instanceof Double
                         ? Comparator.comparingDouble(Number::doubleValue)
@@ -145,7 +156,8 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
                 valueCount,
                 first.sum() instanceof BigInteger sum
                         ? sum.add((BigInteger) second.sum())
-                        : first.sum().doubleValue() + second.sum().doubleValue(),
+                        : adder.applyAsDouble(
+                                first.sum().doubleValue(), second.sum().doubleValue()),
                 order.min(requireNonNull(first.min()), requireNonNull(second.min())),
                 order.max(requireNonNull(first.max()), requireNonNull(second.max())));
     }

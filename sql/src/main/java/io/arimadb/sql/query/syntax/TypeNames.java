@@ -37,8 +37,11 @@ public final class TypeNames {
         };
     }
 
+    /** Returns the name of {@code type}, with its schema unless that is {@code pg_catalog}. */
     public static String getName(Node type) {
-        return splitName(type).getFirst();
+        String schema = type.getText("schema");
+        return (schema.isEmpty() || schema.equals("pg_catalog") ? "" : schema + ".")
+                + splitName(type).getFirst();
     }
 
     /** Returns the length, or the precision and scale, of a type that is not an array. */

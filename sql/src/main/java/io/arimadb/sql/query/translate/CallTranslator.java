@@ -54,10 +54,12 @@ final class CallTranslator {
                         || nodes.getLast().isCallOf(TokenRewriter.LIKE_ALL))) {
             return SubqueryTranslator.translateLikeArray(call, scope);
         }
-        List<Expr> arguments = translateArguments(call, scope);
         if (call.hasClass("WINDOW") || BuiltInFunctions.isAggregate(call)) {
-            return translateAggregate(call, arguments, scope);
+            // A CASE around an aggregate does not select its input rows.
+            Scope inputScope = scope.withGuards(List.of());
+            return translateAggregate(call, translateArguments(call, inputScope), inputScope);
         }
+        List<Expr> arguments = translateArguments(call, scope);
         Errors.checkSyntax(
                 !call.isTrue("distinct")
                         && !call.hasValue("filter")
@@ -69,7 +71,7 @@ final class CallTranslator {
         }
         return PgCatalog.hasFunction(name)
                 ? callCatalogMacro(name, arguments, scope)
-                : translateScalar(name, arguments);
+                : translateScalar(name, CaseGuard.guardDivisor(call, arguments, scope));
     }
 
     static Expr translateKeyword(String keyword, Scope scope) {
@@ -266,9 +268,7 @@ final class CallTranslator {
         Optional<String> conditionSql =
                 condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope));
         String filter = conditionSql.map(sql -> " FILTER (WHERE " + sql + ")").orElse("");
-        Optional<String> guardSql = condition
-                .filter(root -> !root.containsMatch(node -> BuiltInFunctions.isVolatile(node) || node.isQuery()))
-                .flatMap(_ -> conditionSql);
+        Optional<String> guardSql = condition.filter(CaseGuard::isRepeatable).flatMap(_ -> conditionSql);
         resolved = guardArguments(resolved, call, guardSql);
         boolean isDistinct = call.isTrue("distinct");
         if (isDistinct && call.hasClass("WINDOW")) {

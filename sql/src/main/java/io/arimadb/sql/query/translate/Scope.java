@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent the scope of the enclosing query
  * @param frameBounds null outside a SELECT
+ * @param guards those of the enclosing CASE expressions of this query
  * @param depth the number of enclosing queries, which keeps the generated table aliases apart
  */
 record Scope(
@@ -23,27 +24,36 @@ record Scope(
         int depth,
         Map<String, Query> commonTables,
         Namespace names,
-        @Nullable FrameBounds frameBounds) {
+        @Nullable FrameBounds frameBounds,
+        List<CaseGuard> guards) {
     static Scope createRoot(Environment environment) {
-        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null);
+        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null, List.of());
     }
 
     Scope createChild() {
-        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY, null);
+        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY, null, List.of());
     }
 
     Scope withNames(Namespace newNames) {
-        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds);
+        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds, guards);
     }
 
     Scope withFrameBounds(FrameBounds newBounds) {
-        return new Scope(environment, parent, depth, commonTables, names, newBounds);
+        return new Scope(environment, parent, depth, commonTables, names, newBounds, guards);
+    }
+
+    Scope withGuards(List<CaseGuard> newGuards) {
+        return new Scope(environment, parent, depth, commonTables, names, frameBounds, newGuards);
+    }
+
+    Scope withGuard(CaseGuard guard) {
+        return withGuards(Stream.concat(guards.stream(), Stream.of(guard)).toList());
     }
 
     Scope withCommonTable(String name, Query query) {
         Map<String, Query> extended = new HashMap<>(commonTables);
         extended.put(name, query);
-        return new Scope(environment, parent, depth, extended, names, frameBounds);
+        return new Scope(environment, parent, depth, extended, names, frameBounds, guards);
     }
 
     /** Resolves {@code column} or {@code table.column} in the innermost query that has it. */

@@ -69,7 +69,9 @@ final class SelectTranslator {
                 && select.getChildren("cte_map", "from_table", "where_clause").stream()
                         .noneMatch(clause -> ExpressionTranslator.containsOutsideSubqueries(
                                 clause,
-                                node -> BuiltInFunctions.isAggregate(node) && node.containsMatch(Node::isQuery)));
+                                node -> BuiltInFunctions.isAggregate(node)
+                                        && node.containsMatch(
+                                                query -> query.isQuery() && mayReadColumn(query, keyNames))));
         return keys.isEmpty()
                 ? scope
                 : scope.withNames(scope.names()
@@ -77,6 +79,11 @@ final class SelectTranslator {
                                 ? new Query.Column(
                                         column.name(), column.value(), hasDistinctValues ? column.value() : null)
                                 : column));
+    }
+
+    private static boolean mayReadColumn(Node query, Set<String> columnNames) {
+        return query.containsMatch(node ->
+                node.hasClass("STAR") || node.getTexts("column_names").stream().anyMatch(columnNames::contains));
     }
 
     /** Without {@code allowsExpressions}, each sort key must be one of {@code columns}. */
