@@ -1,6 +1,6 @@
 # Pure AR orders failed on a periodic series
 
-Case `numerics_slow_or_failed_fits.py` (K22), found by a model that tested the numerics. **The failures are fixed; the pass counts are open.**
+Case `numerics_slow_or_failed_fits.py` (K22), found by a model that tested the numerics.
 
 **Symptom.** `(13,0,0)` on a fixed cycle of 12 plus noise "did not converge". `(5,0,5)` on a twice-integrated series took 271 passes.
 
@@ -17,6 +17,32 @@ treated as a ridge: the sequential fit follows the same path, and checks SSE. Th
 
 **Cost.** `(49,0,0)` on 17,520 rows completes in 3 s, where it failed after 178.
 
-**Open.** The case allows 100 passes. `(13,0,0)` takes 51, but `(24,0,0)` takes 281, and the twice-integrated fit 178, of which 137 are for two
-nested orders. The corrective steps raised the latter to 219. The summary cannot resolve two missing differences, so the rows must.
-`PeriodicSeriesTest.twoMissingDifferencesTakeFewPasses` is expected to fail.
+## The pass counts
+
+The case allows 100 passes. With one AR polynomial and no MA term, SSE is exactly quadratic in the coefficients and the intercept, so the passes of a long path
+told nothing new. `ArExpansion` runs the optimizer on the expansion from one compensated evaluation. It evaluates the rows again where cancellation
+could exceed 1e-15 of SSE, and the rows confirm the end.
+
+| Passes | `(13,0,0)` | `(24,0,0)` | `(5,0,5)`, twice integrated |
+|---|---|---|---|
+| Before | 51 | 281 | 178 |
+| The expansion, with a limit of 1e-20 | 20 | 253 | 150 |
+| A limit of 1e-15, and at most 25 steps in doubles | 20 | 28 | 102 |
+| No evaluation in doubles at a nested minimum whose residuals are too small for them | 20 | 28 | 97 |
+
+Eight other twice-integrated series take 37 to 61. The orders with MA terms still take a pass for each step, 56 of them for `(5,0,1)` here.
+
+**Test.** `longCycleTakesFewPasses` and `twoMissingDifferencesTakeFewPasses`, which took 176 and 125 passes before.
+
+## A cycle without noise
+
+A model that tested the first fix saw these still fail: 36 of 72 fits of random, sine and square cycles did. With more lags than the cycle determines, SSE falls
+towards 0 without stalling in log-likelihood. A run that does not converge now counts as a ridge if its SSE is below 1e-12 of the values' and its lags are linearly
+dependent. All 72 complete. A floor in the stall check would be simpler, but a twice-integrated series has as small a share of true residuals.
+
+From the zero start, the sequential fit has its own rounding errors, so the end of a stalled run differed: in 7 of 534 cycles without noise, and with the expansion
+by 3e-6 in 1 of 534 noisy ones. An order without MA terms that ends on the bound or without a minimum now repeats its path on the reference chunks.
+
+**Test.** `pureArOrdersContinueACycleWithoutNoise`.
+
+**Cost.** That repetition, on the coordinator, for a zero start on other than the reference chunks.

@@ -7,6 +7,6 @@
 | With breaks, `rank` compares differently shifted values | Confirmed. A jump of 4 standard deviations is above 10 of one phase, so only seasonal orders shift it. It raised the variance of (2,0,0) by 13%, and changed no rank between a seasonal and a plain order. One rule for both would make the seasonal order carry a jump far above its residuals, so it is unchanged |
 | 96 seasonal orders with periods near 4,090 did not finish in 8 minutes | Not reproduced: they took 9 s on 40,000 rows and 22 s on 1.2 million. A short search of the same user took up to 8.5 s meanwhile, instead of 0.3 |
 | A seasonal fit with gaps may hold up other searches | Not reproduced: beside a weekly model of a million rows with 5% missing, a short search took at most 0.5 s |
-| Pure AR orders on a periodic series without noise "did not converge" in 6 of 24 fits | Not attempted. A model that tested the fix for a noisy cycle saw it |
+| Pure AR orders on a periodic series without noise "did not converge" in 6 of 24 fits | [Fixed](bug-periodic-ar-fits.md#a-cycle-without-noise) |
 | After 1,000 stuck readings, `(1,0,0)(0,1,1)[48]` has an interval half-width of 2 | [Fixed](bug-stuck-meter-interval.md) |
 | Hourly weekday rows in New York are forecast on Saturdays, and jittering quarter ends in Auckland a day early | [Fixed](bug-zoned-calendars.md) |

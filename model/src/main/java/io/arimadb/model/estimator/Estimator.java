@@ -90,13 +90,7 @@ public final class Estimator {
         SummaryLevels levels = summarizeSeries(series, order);
         ChunkedSeries reference = isPathSettled(series, order) ? series : ReferenceSeries.of(series);
         if (reference instanceof ReferenceSeries) {
-            Estimator estimator = referenceEstimator.get();
-            estimator.explorePlan(reference, order);
-            listener.onPhase(FitPhase.ITERATING);
-            Minimization minimization = estimator
-                    .findMinimization(reference, order)
-                    .continueWith(createIteration(series, order, listener), levels);
-            return estimator.createModel(reference, order, levels, minimization);
+            return fitFromReference(series, reference, order, levels, listener);
         }
         explorePlan(series, order);
         Supplier<Minimization> minimization =
@@ -104,7 +98,31 @@ public final class Estimator {
         // Larger orders wait for this run. If one of them has run it already, it is repeated, so that the listener sees
         // its passes.
         getMemo(minimizations, order).get(() -> dropDerivatives(minimization.get()));
+        if (dependsOnRounding(order, levels, minimization.get())
+                && ReferenceSeries.of(series) instanceof ReferenceSeries rechunked) {
+            return fitFromReference(series, rechunked, order, levels, listener);
+        }
         return createModel(series, order, levels, minimization.get());
+    }
+
+    /** Follows the path on {@code reference}, and iterates from its end on {@code series}. */
+    private FittedModel fitFromReference(
+            ChunkedSeries series, ChunkedSeries reference, Order order, SummaryLevels levels, FitListener listener) {
+        Estimator estimator = referenceEstimator.get();
+        estimator.explorePlan(reference, order);
+        listener.onPhase(FitPhase.ITERATING);
+        Minimization minimization = estimator
+                .findMinimization(reference, order)
+                .continueWith(createIteration(series, order, listener), levels);
+        return estimator.createModel(reference, order, levels, minimization);
+    }
+
+    /** Returns whether a run from the zero start may have stalled, so that its end must come from the reference chunks. */
+    private boolean dependsOnRounding(Order order, SummaryLevels levels, Minimization minimization) {
+        return options.initialValues() == InitialValues.ZERO
+                && order.getMaLag() == 0
+                && (minimization.outcome() != Outcome.MINIMUM
+                        || levels.getTransform().isAtBoundary(minimization.end().point()));
     }
 
     /**
@@ -119,10 +137,15 @@ public final class Estimator {
         SummaryLevels levels = summarizeSeries(reference, order);
         RowIteration iteration = new RowIteration(
                 _ -> new SequentialObjective(values, order), chunks.getRowCount(), FitListener.NONE, true);
-        Minimization minimization = options.initialValues() == InitialValues.ZERO
-                ? Minimization.run(iteration, levels, findPlan(reference, order).starts())
-                : findMinimization(reference, order).continueWith(iteration, levels);
-        return createModel(reference, order, levels, minimization);
+        if (options.initialValues() == InitialValues.ZERO) {
+            Minimization minimization = Minimization.run(
+                    iteration, levels, findPlan(reference, order).starts());
+            if (!dependsOnRounding(order, levels, minimization)) {
+                return createModel(reference, order, levels, minimization);
+            }
+        }
+        return createModel(
+                reference, order, levels, findMinimization(reference, order).continueWith(iteration, levels));
     }
 
     /**

@@ -2,6 +2,7 @@ package io.arimadb.model.estimator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.model.optimizer.RoundingCheck;
 import io.arimadb.model.optimizer.RowIteration;
 import io.arimadb.model.optimizer.RowIteration.Result;
 import io.arimadb.model.optimizer.StartConfirmation;
@@ -36,7 +37,12 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
         Minimization lowest = null;
         int passCount = 0;
         for (Start start : starts.candidates()) {
-            Result end = iterateFrom(start, iteration, levels, RowIteration.MAX_STEP_COUNT);
+            boolean needsCompensation = start.equals(nested)
+                    && RoundingCheck.predictsFailure(
+                            levels.getTransform(), iteration.rowCount(), start.point(), start.sumOfSquares());
+            Result end = needsCompensation
+                    ? iteration.minimizeCompensated(levels.getTransform(), start.point(), RowIteration.MAX_STEP_COUNT)
+                    : iterateFrom(start, iteration, levels, RowIteration.MAX_STEP_COUNT);
             passCount += end.passCount();
             double sumOfSquares = end.sumOfSquares().value();
             // The starting rule has already compared a start that is a minimum.
@@ -69,6 +75,9 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
                 boolean isSummaryMinimum = start.isMinimum() && end.stepCount() == 0;
                 Start next = isSummaryMinimum ? start : toRowStart();
                 Result nextEnd = iterateFrom(next, iteration, levels, RowIteration.MAX_STEP_COUNT);
+                if (nextEnd.isStalled()) {
+                    yield evaluateRidge(toRowStart(), iteration, levels, passCount + nextEnd.passCount());
+                }
                 yield new Minimization(
                         nextEnd.converged() ? Outcome.MINIMUM : Outcome.FAILED,
                         next,

@@ -43,8 +43,11 @@ public record Quadratic(DD preciseValue, DD[] preciseGradient, DD[][] preciseHes
 
     /** Returns the expansion of this quadratic function at a point that is {@code step} away. */
     public Quadratic moveBy(double[] step) {
-        DD[] vector = DoubleDoubles.fromDoubles(step);
-        DD[] gradient = new DD[step.length];
+        return moveBy(DoubleDoubles.fromDoubles(step));
+    }
+
+    Quadratic moveBy(DD[] vector) {
+        DD[] gradient = new DD[vector.length];
         Arrays.setAll(gradient, i -> preciseGradient[i].add(computeDot(preciseHessian[i], vector)));
         DD change = computeDot(preciseGradient, vector)
                 .add(computeDot(gradient, vector))

@@ -89,9 +89,22 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         });
     }
 
+    /**
+     * Predicts, without an evaluation, that {@link #test} fails at {@code point}. The error of the sums grows with the ratio of the values to
+     * the residuals, and the Hessian's condition number with its square.
+     */
+    public static boolean predictsFailure(
+            ParameterTransform transform, long rowCount, double[] point, double sumOfSquares) {
+        double cancellation = new RoundingCheck(transform, rowCount, () -> 0).computeCancellation(point, sumOfSquares);
+        return ROUNDING_ERROR * cancellation * cancellation * cancellation > 1;
+    }
+
     private double computeCancellation(LocalModel model) {
-        double residualMagnitude = Math.sqrt(model.getSumOfSquares().value() / rowCount);
-        return 1 + transform.computeCenteredMagnitude(model.getPoint()) / residualMagnitude;
+        return computeCancellation(model.getPoint(), model.getSumOfSquares().value());
+    }
+
+    private double computeCancellation(double[] point, double sumOfSquares) {
+        return 1 + transform.computeCenteredMagnitude(point) / Math.sqrt(sumOfSquares / rowCount);
     }
 
     private double estimateSumError(LocalModel model) {
