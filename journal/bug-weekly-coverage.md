@@ -32,13 +32,32 @@ On the demand of Victoria and Great Britain, `(1,0,1)(1,0,0)[48]` over 336 steps
 
 **Cost.** A second recurrence over the window's errors, not timed. Stored models keep their intervals.
 
-## Still open
+## The transient of a weekly MA term
 
-A weekly MA term repeats the jump between two feeders at the same time of later weeks. The first four steps use the origins of all phases, so
-step 1 at exactly that time is too narrow: from Monday 00:00, the worst group of `(2,0,1)(1,0,1)[48](0,1,1)[336]` covered 38.5%. As the echo decays,
-that order also covers up to 100% of a feeder over 336 steps. The two expected failures of `WeekdayCoverageTest` show both.
+A weekly MA term repeats the jump between two feeders at the same time of later weeks. The first four steps used the origins of all phases, so
+step 1 at exactly that time was too narrow: from Monday 00:00, the worst group of `(2,0,1)(1,0,1)[48](0,1,1)[336]` covered 38.5%. As the echo decays,
+that order also covered up to 100% of a feeder over 336 steps.
 
 - Giving the first four steps the week's bias raised the worst group from 31.9 to 88.9% on seeds 1 and 2, but made step 1 of `(2,1,2)` cover 96.6% instead of 94.7%.
 - Doing so only for orders with a weekly term gave 87.7% on seeds 11 to 14. It widened their 48 steps, though: one feeder of `RecentVarianceTest` covered 99.0%, above its limit of 98%.
 
-Both treat the echo as constant. A bias that decays with the MA root is untried.
+Both treat the echo as constant. `SeasonalTransient` lets it decay with the MA root, and gives all steps its amplitude in the next week.
+The table has 80 cases: that order and `(1,1,1)(0,1,1)[336]` on 40 feeders, from Monday 00:00. The same feeders chose the variant.
+
+| Variant | Step 1, by group of ten feeders | 48 steps | 336 steps |
+|---|---|---|---|
+| Before | 50.6 to 85.0 | 90.0 to 98.8 | 89.3 to 99.6, with 16 outside 92 to 98 |
+| Amplitudes shrunk by their share of noise | 87.5 to 95.0 | 86.9 to 98.7 | 61.6 to 99.7 |
+| Unshrunk | 90.6 to 96.3 | 92.2 to 98.7 | 87.9 to 99.7 |
+| **Unshrunk, and noise scaled for the amplitudes' error** | 91.3 to 96.3 | 92.6 to 98.7 | 89.0 to 99.7, with 12 outside |
+| The same, with a constant that does not decay | 91.3 to 96.3 | 92.7 to 98.7 | 84.2 to 99.7 |
+
+Shrinking fails because a change of level is small in each phase, but adds up over the steps.
+
+**Test.** `WeekdayCoverageTest.intervalsCoverTheEchoOfAJump`, which was an expected failure.
+
+## Still open
+
+Single feeders still cover 89 to 100% over 336 steps, so `intervalsShrinkWithTheEchoOfAJump` is expected to fail. The error now has both signs. A window has
+at most eight disjoint weeks to estimate from, and a feeder 17 to test on, so much of it is probably sampling error. A longer window would hold the previous
+feeder for longer. No further fix is known.

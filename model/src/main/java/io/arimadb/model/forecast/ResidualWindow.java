@@ -5,6 +5,7 @@ import io.arimadb.model.FittedModel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +57,7 @@ final class ResidualWindow {
     private final long[] gridIndexes;
 
     private final int period;
+    private final SeasonalTransient seasonalTransient;
     private long nextGridIndex;
     private long residualCount;
     private double lastValue = Double.NaN;
@@ -67,6 +69,7 @@ final class ResidualWindow {
         residuals = new double[getCapacity(model)];
         gridIndexes = new long[residuals.length];
         period = model.order().isSeasonal() ? model.order().factors().get(1).period() : 1;
+        seasonalTransient = SeasonalTransient.of(model);
         impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
     }
 
@@ -111,8 +114,11 @@ final class ResidualWindow {
         long[] ages = computeAges(window.length);
         int shortPeriod = matchesPhase ? choosePeriod(window, ages) : 1;
         int[] matchingOrigins = findMatchingOrigins(ages, shortPeriod);
-        SeasonalBias bias =
-                SeasonalBias.estimateBias(window, ages, shortPeriod, window.length / MIN_DISJOINT_ORIGIN_COUNT);
+        Optional<SeasonalBias> transientBias = matchesPhase
+                ? seasonalTransient.estimateBias(window, ages, residuals.length / MIN_SEASON_COUNT)
+                : Optional.empty();
+        SeasonalBias bias = transientBias.orElseGet(
+                () -> SeasonalBias.estimateBias(window, ages, shortPeriod, window.length / MIN_DISJOINT_ORIGIN_COUNT));
         List<ErrorSample> samples = new ArrayList<>();
         boolean isSignificant = false;
         // Element i is the error of the forecast of reading i at the current step.
@@ -126,6 +132,7 @@ final class ResidualWindow {
             int binWidth = lastStep - firstStep + 1;
             boolean usesMatchingOrigins = firstStep > MAX_ALL_PHASES_STEP && matchingOrigins.length > 0;
             double[] sums = new double[window.length];
+            double[] unbiasedSums = new double[window.length];
             ErrorSample sample =
                     new ErrorSample(usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
             for (int step = firstStep; step <= lastStep; step++) {
@@ -134,9 +141,10 @@ final class ResidualWindow {
                 addStep(errors, window, lagged, step, response);
                 addStep(unbiasedErrors, bias.unbiasedResiduals(), lagged, step, response);
                 addSquares(sums, errors, step - 1, 1 / (modelVariance * binWidth));
+                addSquares(unbiasedSums, unbiasedErrors, step - 1, 1 / (modelVariance * binWidth));
                 double scale = 1 / Math.sqrt(modelVariance);
+                double forecastBias = bias.computeForecastBias(impulseResponse, step);
                 if (usesMatchingOrigins) {
-                    double forecastBias = bias.computeForecastBias(impulseResponse, step);
                     for (int i = 0; i < matchingOrigins.length && matchingOrigins[i] + step <= errors.length; i++) {
                         int index = matchingOrigins[i] + step - 1;
                         sample.addError(index, step, (unbiasedErrors[index] + forecastBias) * scale);
@@ -144,14 +152,15 @@ final class ResidualWindow {
                 } else {
                     // Each origin contributes one step of the bin, since its errors at adjacent steps are nearly equal.
                     for (int index = 2 * step - firstStep - 1; index < errors.length; index += binWidth) {
-                        sample.addError(index, step, errors[index] * scale);
+                        double error = transientBias.isPresent() ? unbiasedErrors[index] + forecastBias : errors[index];
+                        sample.addError(index, step, error * scale);
                     }
                 }
             }
             if (!endsWithErrors(sums)) {
                 return RecentVariance.POOLED;
             }
-            sample.removeTrend(sums, lastStep - 1);
+            sample.removeTrend(transientBias.isPresent() ? unbiasedSums : sums, lastStep - 1);
             samples.add(sample);
             isSignificant |= lastStep <= MAX_TESTED_STEP
                     && differsSignificantly(Arrays.copyOfRange(sums, lastStep - 1, sums.length), lastStep, 1);

@@ -58,7 +58,6 @@ class WeekdayCoverageTest {
 
     /** Each feeder starts on a Monday at 00:00, where a weekly MA term repeats the jump from the previous one. */
     @Test
-    @ExpectedToFail(value = "journal/bug-weekly-coverage.md", withExceptions = AssertionError.class)
     void intervalsCoverTheEchoOfAJump() {
         FittedModel model = fitSequential(VALUES, "(2,0,1)(1,0,1)[48](0,1,1)[336]");
 
