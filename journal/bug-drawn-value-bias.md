@@ -27,3 +27,20 @@ of a coefficient is multiplied by `1 / s + 1 - s` instead of `1 / s`. A root slo
 was. Drawing through it loses the jump. Fewer drawn rows concentrate the daily cycle into it. Detecting the shift from the two sides' block means, and keeping it in one
 step, reversed the sign of the error, since the run's ends are not at the low load of midnight as the true jump is. That also
 risks false jumps in a random walk, so it was not kept. `GapSamplerTest.longRunsThatHideJumpsBetweenFeedersStayWithinThreeStandardErrors` is expected to fail.
+
+**The readings do not determine the complete fit.** The fourth attempt was to measure, by least squares in NumPy, what a better draw could reach. Each row fills the runs of 900 with
+knowledge that no fit has, on six patterns with 22 to 40 hidden jumps.
+
+| The missing values are | Shift of the first coefficient |
+|---|---|
+| The true ones, without the hidden jumps | 10.8 to 34.6 |
+| The true ones, but the feeders change at 04:00 instead of midnight | 3.5 to 12.1 |
+| The same at 18:00 | -23.9 to -6.4 |
+| The feeder's steps of three weeks before or after, and a jump between the feeders' four-week means | -5.3 to -1.4 |
+
+The second and third rows are equally plausible complete series with the same readings, and their fits are 10 to 36 standard errors apart. So no fit of the readings
+is within three of both. The last row has perfect detection and draws, and a neutral jump, and still exceeds three in half of the patterns. It does show
+that keeping the jumps would lower the typical error, as the third attempt did, at the price of false jumps in a random walk.
+
+The reported standard error assumes one variance. On the complete feeders, a sandwich estimate over blocks of 900 rows is 24 times as large, so a shift of 20 is within
+the coefficient's real uncertainty. Reporting that estimate would pass the coefficients' check, but is another statistic than R's, which the documents promise. No fix that meets the case is left to try.
