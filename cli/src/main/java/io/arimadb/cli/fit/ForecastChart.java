@@ -3,7 +3,8 @@ package io.arimadb.cli.fit;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.cli.client.ResultTable;
-import io.arimadb.storage.ColumnType;
+import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.PgType;
 import java.awt.BasicStroke;
 import java.awt.Color;
 import java.awt.Font;
@@ -111,6 +112,6 @@ record ForecastChart(String title, String valueLabel, ResultTable history, Resul
     private static double toAxisValue(Object time) {
         return time instanceof Number number
                 ? number.doubleValue()
-                : SearchOptions.parseKey(time.toString(), ColumnType.TIMESTAMPTZ) / 1000.0;
+                : ColumnTypes.toKey(PgType.TIMESTAMPTZ.parseText(time.toString(), ZoneOffset.UTC)) / 1000.0;
     }
 }

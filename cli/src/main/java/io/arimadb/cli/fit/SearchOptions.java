@@ -115,8 +115,10 @@ final class SearchOptions {
     /** Returns the request of a sequential fit. */
     SearchRequest toSequentialRequest(UserIdentity owner, TableSchema schema) {
         ColumnType timeType = schema.getTimeColumn().type();
-        long firstKey = timeFrom == null ? Long.MIN_VALUE : parseKey(timeFrom, timeType);
-        long lastKey = timeTo == null ? Long.MAX_VALUE : parseKey(timeTo, timeType);
+        long firstKey =
+                timeFrom == null ? Long.MIN_VALUE : ColumnTypes.parseBound(timeType, timeFrom, ZoneOffset.UTC, true);
+        long lastKey =
+                timeTo == null ? Long.MAX_VALUE : ColumnTypes.parseBound(timeType, timeTo, ZoneOffset.UTC, false);
         if (firstKey > lastKey) {
             throw new InvalidInputException("--time-from %s is after --time-to %s", timeFrom, timeTo);
         }
@@ -127,10 +129,6 @@ final class SearchOptions {
                 orders,
                 null,
                 FitOptions.DEFAULT.withIncludeMean(includeMean).withInitialValues(initialValues));
-    }
-
-    static long parseKey(String text, ColumnType type) {
-        return ColumnTypes.toKey(ColumnTypes.toPgType(type).parseText(text, ZoneOffset.UTC));
     }
 
     static Column findColumn(TableSchema schema, String table, String name) {

@@ -13,7 +13,6 @@ import io.arimadb.coordinator.layout.SeriesKey;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.type.ColumnTypes;
@@ -21,7 +20,6 @@ import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
-import java.time.ZoneId;
 import java.util.Optional;
 
 /** The parameters that select a series and configure a search. */
@@ -141,13 +139,8 @@ final class SearchArguments {
                 .map(searchId -> fits.getSearchFits(searchId).getFirst().timeColumnType());
     }
 
-    /** A date stands for its midnight, so a {@code time_from} later in that day excludes it. */
     private static long parseKey(FunctionCall call, String name, ColumnType timeType, String text) {
-        ZoneId timeZone = call.scope().getContext().getTimeZone();
-        long key = ColumnTypes.toKey(ColumnTypes.toPgType(timeType).parseText(text, timeZone));
-        boolean isAfterMidnight = timeType == ColumnType.DATE
-                && name.equals(TIME_FROM.name())
-                && ColumnTypes.toKey(PgType.TIMESTAMP.parseText(text, timeZone)) > key * TimeGrid.MICROS_PER_DAY;
-        return isAfterMidnight ? key + 1 : key;
+        return ColumnTypes.parseBound(
+                timeType, text, call.scope().getContext().getTimeZone(), name.equals(TIME_FROM.name()));
     }
 }

@@ -8,6 +8,7 @@ import io.arimadb.storage.ColumnVector;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,15 @@ public final class ColumnTypes {
             case Number number when vector.getType().isFloatingPoint() -> vector.appendDouble(number.doubleValue());
             default -> vector.appendLong(toKey(value));
         }
+    }
+
+    /** Parses an inclusive bound of a time column. A date stands for its midnight, so a lower bound later in that day excludes it. */
+    public static long parseBound(ColumnType timeType, String text, ZoneId timeZone, boolean isLowerBound) {
+        long key = toKey(toPgType(timeType).parseText(text, timeZone));
+        boolean isAfterMidnight = timeType == ColumnType.DATE
+                && isLowerBound
+                && toKey(PgType.TIMESTAMP.parseText(text, timeZone)) > key * DateTimes.MICROS_PER_DAY;
+        return isAfterMidnight ? key + 1 : key;
     }
 
     /** Returns the stored form of an integer, date or timestamp. */
