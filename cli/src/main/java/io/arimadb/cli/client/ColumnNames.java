@@ -1,6 +1,7 @@
 package io.arimadb.cli.client;
 
-import java.util.Collections;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -8,6 +9,12 @@ import java.util.regex.Pattern;
 /** Matches the column names that users type and that files and tables hold. */
 public final class ColumnNames {
     private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\p{N})[^\\p{L}\\p{N}]+(?=\\p{N})");
+    /** A plus or minus that joins two words, as in day-ahead, and so need not be a sign. */
+    private static final Pattern CONJUNCTION =
+            Pattern.compile("(?<=[\\p{L}\\p{N}])[-+](?=[\\p{L}\\p{N}])|[ _][-+][ _]");
+
+    private static final Pattern NON_SYMBOL = Pattern.compile("[^-+%<>\\p{Sc}]");
     private static final Pattern TIME_NAME = Pattern.compile("t|ts|.{0,12}(date|time|timestamp)(utc|gmt|local)?");
 
     private ColumnNames() {}
@@ -17,12 +24,9 @@ public final class ColumnNames {
         if (names.contains(name)) {
             return names.indexOf(name);
         }
-        List<String> normalizedNames =
-                names.stream().map(ColumnNames::normalizeName).toList();
-        String normalizedName = normalizeName(name);
-        return Collections.frequency(normalizedNames, normalizedName) == 1
-                ? normalizedNames.indexOf(normalizedName)
-                : -1;
+        List<String> matches =
+                names.stream().filter(other -> areEquivalent(name, other)).toList();
+        return matches.size() == 1 ? names.indexOf(matches.getFirst()) : -1;
     }
 
     /** Like {@link #findIndex}, but throws an exception that names {@code owner}, a file or a table. */
@@ -37,6 +41,35 @@ public final class ColumnNames {
     /** Returns whether {@code name} is a common name for a time column. */
     public static boolean isTimeName(String name) {
         return TIME_NAME.matcher(normalizeName(name)).matches();
+    }
+
+    /** Punctuation distinguishes A+ from A- and A, $ from €, and 1.11 from 11.1. A name may omit a unit's symbol. */
+    private static boolean areEquivalent(String first, String second) {
+        return normalizeName(first).equals(normalizeName(second))
+                && splitBetweenDigits(first).equals(splitBetweenDigits(second))
+                && getSigns(first).equals(getSigns(second))
+                && (getSymbols(first).containsAll(getSymbols(second))
+                        || getSymbols(second).containsAll(getSymbols(first)));
+    }
+
+    private static List<String> splitBetweenDigits(String name) {
+        return DIGIT_SEPARATOR
+                .splitAsStream(name)
+                .map(ColumnNames::normalizeName)
+                .toList();
+    }
+
+    private static String getSigns(String name) {
+        return CharMatcher.anyOf("-+")
+                .retainFrom(CONJUNCTION.matcher(normalizeMinus(name)).replaceAll(""));
+    }
+
+    private static List<Character> getSymbols(String name) {
+        return Lists.charactersOf(NON_SYMBOL.matcher(normalizeMinus(name)).replaceAll(""));
+    }
+
+    private static String normalizeMinus(String name) {
+        return CharMatcher.anyOf("−–").replaceFrom(name, '-');
     }
 
     private static String normalizeName(String name) {

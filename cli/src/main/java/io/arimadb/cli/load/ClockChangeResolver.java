@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Assigns instants to local times at clock changes, for each series of a file.
@@ -30,6 +31,7 @@ final class ClockChangeResolver {
     private final ZoneId zone;
     private final Function<Row, String> seriesFunction;
     private final int direction;
+    private final boolean hasOpposingSeries;
     private final BiConsumer<Row, Instant> sink;
 
     /** Creates a resolver. {@code direction} is 1 for a file in order of time, -1 for the reverse, and 0 for no order. */
@@ -38,11 +40,13 @@ final class ClockChangeResolver {
             KeyParser parser,
             Function<Row, String> seriesFunction,
             int direction,
+            boolean hasOpposingSeries,
             BiConsumer<Row, Instant> sink) {
         this.file = file;
         this.parser = parser;
         this.seriesFunction = seriesFunction;
         this.direction = direction;
+        this.hasOpposingSeries = hasOpposingSeries;
         this.sink = sink;
         zone = parser.getTimeParser().getZone();
     }
@@ -82,7 +86,14 @@ final class ClockChangeResolver {
             if (change.transition.isGap()) {
                 resolveGap(change.transition, group);
             } else {
-                resolveOverlap(change.transition, group, hasIntervalEnds);
+                boolean mayAscend = mayBeInOrder(group);
+                boolean mayDescend = mayBeInOrder(group.reversed());
+                boolean hasOrder = direction != 0 && (mayAscend != mayDescend || !hasOpposingSeries);
+                resolveOverlap(
+                        change.transition,
+                        mayDescend && !mayAscend ? group.reversed() : group,
+                        hasIntervalEnds,
+                        hasOrder);
             }
         });
     }
@@ -111,7 +122,8 @@ final class ClockChangeResolver {
         }
     }
 
-    private void resolveOverlap(ZoneOffsetTransition transition, List<DeferredRow> rows, boolean hasIntervalEnds) {
+    private void resolveOverlap(
+            ZoneOffsetTransition transition, List<DeferredRow> rows, boolean hasIntervalEnds, boolean hasOrder) {
         Map<LocalDateTime, List<DeferredRow>> rowsByTime = rows.stream().collect(groupingBy(DeferredRow::localTime));
         int secondPassIndex = findSecondPass(rows);
         for (int index = 0; index < rows.size(); index++) {
@@ -126,7 +138,7 @@ final class ClockChangeResolver {
             } else if (occurrences.stream().anyMatch(DeferredRow::isRepeat)) {
                 isSecond = row.isRepeat();
             } else if (occurrences.size() == 2) {
-                isSecond = isSecondByOrder(row, occurrences);
+                isSecond = isSecondByOrder(row, occurrences, hasOrder);
             } else if (hasIntervalEnds && row.localTime().equals(transition.getDateTimeAfter())) {
                 isSecond = false;
             } else if (secondPassIndex < 0) {
@@ -141,8 +153,8 @@ final class ClockChangeResolver {
         }
     }
 
-    private boolean isSecondByOrder(DeferredRow row, List<DeferredRow> occurrences) {
-        if (direction == 0) {
+    private boolean isSecondByOrder(DeferredRow row, List<DeferredRow> occurrences, boolean hasOrder) {
+        if (!hasOrder) {
             throw createError(
                     row,
                     "clocks in " + zone
@@ -169,6 +181,15 @@ final class ClockChangeResolver {
         return transition.isOverlap()
                 && Collections.frequency(times, transition.getDateTimeBefore()) == 2
                 && Collections.frequency(times, transition.getDateTimeAfter()) < 2;
+    }
+
+    /** In order of time, the clock fails to advance at most once. */
+    private static boolean mayBeInOrder(List<DeferredRow> rows) {
+        long backwardStepCount = IntStream.range(1, rows.size())
+                .filter(index ->
+                        !rows.get(index).localTime().isAfter(rows.get(index - 1).localTime()))
+                .count();
+        return backwardStepCount <= 1;
     }
 
     /** Returns the index of the first row that is marked as a repeat or does not advance the clock, or -1. */

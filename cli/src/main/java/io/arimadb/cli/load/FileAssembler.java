@@ -6,9 +6,14 @@ import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.sql.type.DateTimes;
 import java.io.IOException;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +78,12 @@ final class FileAssembler {
         CopyBuffer lastRows = heldRows;
         heldRows = null;
         if (lastRows == null) {
+            checkPeriodLengths(Optional.empty());
             return List.of(deferredPart.rows);
         }
         deferredPart.totals.append(totals);
-        deferredPart.totals.findTotalRow().ifPresent(row -> {
+        Optional<Row> totalRow = deferredPart.totals.findTotalRow();
+        totalRow.ifPresent(row -> {
             if (file.options().lastRow == null) {
                 throw new InvalidInputException(
                         "%s: the last row repeats a time and holds the sum of a column, so it may be a total; to skip it, pass --last-row total; to store it, pass --last-row reading",
@@ -87,7 +94,17 @@ final class FileAssembler {
                 Footer.reportSkippedRow(file, row, "the total");
             }
         });
+        checkPeriodLengths(totalRow);
         return List.of(lastRows, deferredPart.rows);
+    }
+
+    private void checkPeriodLengths(Optional<Row> totalRow) {
+        if (encoder.getKeyParser() != null) {
+            FormatDetector.checkPeriodLengths(
+                    encoder.getFile(),
+                    encoder.getTimeColumn(),
+                    totalRow.map(Row::number).orElse(0L));
+        }
     }
 
     private EncodedPart encodeDeferredRows() {
@@ -100,6 +117,7 @@ final class FileAssembler {
                     parser,
                     seriesFunction,
                     getDirection(),
+                    hasOpposingSeries(parser, seriesFunction),
                     (row, instant) ->
                             encoder.encodeRow(row, parser.getTimeParser().toStoredValue(instant), part));
             if (encoder.getFile().options().getPeriodColumn() == null) {
@@ -126,6 +144,32 @@ final class FileAssembler {
                 .flatMap(repeats ->
                         repeats.findSeriesColumn(encoder.getFile().columnNames().size()));
         return row -> column.map(row::getCell).orElse("");
+    }
+
+    /** Returns whether the sampled times increase in one series and decrease in another. */
+    private boolean hasOpposingSeries(KeyParser parser, Function<Row, String> seriesFunction) {
+        Map<String, KeyOrder> ordersBySeries = new HashMap<>();
+        Consumer<Row> rowParser = parser.createPartParser(new KeyParser.Receiver() {
+            @Override
+            public void acceptKey(Row row, long key) {
+                ordersBySeries
+                        .computeIfAbsent(seriesFunction.apply(row), _ -> new KeyOrder())
+                        .addRow(row, key);
+            }
+
+            @Override
+            public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
+                throw new IllegalStateException("keySample holds the deferred row " + row.number());
+            }
+        });
+        keySample.getGroups().stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(Row::number))
+                .forEach(rowParser);
+        return ordersBySeries.values().stream()
+                .map(KeyOrder::getDirection)
+                .toList()
+                .containsAll(List.of(1, -1));
     }
 
     /** Returns 1 if the file's times mostly increase, -1 if they mostly decrease, and 0 if it has no order. */

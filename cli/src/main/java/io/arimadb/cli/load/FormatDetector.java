@@ -10,6 +10,7 @@ import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,31 @@ final class FormatDetector {
         return new DateFormat(
                 order != null ? order : detectDateOrder(file, column, ranges),
                 ranges,
+                detectRangeConvention(file, column),
                 isKey && file.options().serialDates ? file.input().getSerialEpoch() : null);
+    }
+
+    static TimeRanges.Convention detectRangeConvention(SourceFile file, int column) {
+        return TimeRanges.findConvention(
+                Stream.concat(file.sample().stream().map(row -> row.getCell(column)), file.getForms(column).stream())
+                        .toList());
+    }
+
+    /** Refuses a month or quarter among shorter periods. --last-row decides the row {@code exemptRowNumber}. */
+    static void checkPeriodLengths(SourceFile file, int timeColumn, long exemptRowNumber) {
+        List<String> values = file.forms().getCells(timeColumn).stream()
+                .filter(cell -> cell.rowNumber() != exemptRowNumber)
+                .map(CellForms.Cell::text)
+                .sorted(Comparator.comparingInt(DateFormats::countMonths).reversed())
+                .toList();
+        if (!values.isEmpty()
+                && DateFormats.countMonths(values.getFirst()) > DateFormats.countMonths(values.getLast())) {
+            throw file.createValueError(
+                    timeColumn,
+                    values.getFirst(),
+                    "the period is longer than that of \"%s\", so the row may be a subtotal; remove such rows, or write their first days if they are readings"
+                            .formatted(values.getLast()));
+        }
     }
 
     static TimeRanges.Kind detectRanges(SourceFile file, int column) {

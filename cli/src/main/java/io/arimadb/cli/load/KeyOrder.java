@@ -21,7 +21,9 @@ final class KeyOrder {
     /** Rows whose keys would continue their neighbors' steps if they were one day later. */
     private final List<Row> earlyRows = new ArrayList<>();
 
+    private long windowKeyCount;
     private long keyCount;
+    private long previousKey;
     private long increasingStepCount;
     private long decreasingStepCount;
     private long zeroStepCount;
@@ -36,7 +38,7 @@ final class KeyOrder {
 
     void addRow(Row row, long key) {
         if (keyCount > 0) {
-            long step = key - keys[WINDOW_SIZE - 1];
+            long step = key - previousKey;
             if (firstShortDecrease == null && step <= 0 && step > -MICROS_PER_HOUR) {
                 firstShortDecrease = row;
             }
@@ -50,22 +52,33 @@ final class KeyOrder {
             increasingStepCount += step > 0 ? 1 : 0;
             decreasingStepCount += step < 0 ? 1 : 0;
         }
+        previousKey = key;
+        keyCount++;
+        addToWindow(row, key);
+    }
+
+    /** Records a row only for the check of midnights, for which the approximate key of a deferred row suffices. */
+    void addToWindow(Row row, long key) {
+        if (windowKeyCount > 0 && key == keys[WINDOW_SIZE - 1]) {
+            return;
+        }
         for (int index = 1; index < WINDOW_SIZE; index++) {
             keys[index - 1] = keys[index];
             rows[index - 1] = rows[index];
         }
         keys[WINDOW_SIZE - 1] = key;
         rows[WINDOW_SIZE - 1] = row;
-        if (++keyCount >= WINDOW_SIZE) {
+        if (++windowKeyCount >= WINDOW_SIZE) {
             findEarlyRows();
         }
     }
 
     /** Continues with the next part of the file. The step between the parts is ignored. */
     void append(KeyOrder next) {
-        earlyFirstRow = keyCount == 0 ? next.earlyFirstRow : earlyFirstRow;
-        earlyLastRow = next.keyCount == 0 ? earlyLastRow : next.earlyLastRow;
+        earlyFirstRow = windowKeyCount == 0 ? next.earlyFirstRow : earlyFirstRow;
+        earlyLastRow = next.windowKeyCount == 0 ? earlyLastRow : next.earlyLastRow;
         next.earlyRows.forEach(this::addEarlyRow);
+        windowKeyCount += next.windowKeyCount;
         keyCount += next.keyCount;
         increasingStepCount += next.increasingStepCount;
         decreasingStepCount += next.decreasingStepCount;
@@ -117,13 +130,20 @@ final class KeyOrder {
         long firstStep = keys[1] - keys[0];
         long middleStep = keys[2] - keys[1];
         long lastStep = keys[3] - keys[2];
-        if (middleStep + MICROS_PER_DAY == firstStep && lastStep - MICROS_PER_DAY == firstStep) {
+        if (isOneDay(firstStep - middleStep) && isOneDay(lastStep - firstStep)) {
             addEarlyRow(rows[2]);
         }
-        if (keyCount == WINDOW_SIZE && lastStep == middleStep && firstStep - MICROS_PER_DAY == middleStep) {
+        if (windowKeyCount == WINDOW_SIZE
+                && lastStep == middleStep
+                && (middleStep < 0 ? isOneDay(firstStep - middleStep) : firstStep - middleStep == MICROS_PER_DAY)) {
             earlyFirstRow = rows[0];
         }
-        earlyLastRow = firstStep == middleStep && lastStep + MICROS_PER_DAY == middleStep ? rows[3] : null;
+        earlyLastRow = firstStep == middleStep && isOneDay(middleStep - lastStep) ? rows[3] : null;
+    }
+
+    /** A local day with a clock change has 23 to 25 hours. */
+    private static boolean isOneDay(long micros) {
+        return Math.abs(micros - MICROS_PER_DAY) <= MICROS_PER_HOUR;
     }
 
     private void addEarlyRow(@Nullable Row row) {

@@ -62,6 +62,7 @@ final class KeyParser {
         timeOfDayFormat = new DateFormat(
                 DateOrder.YMD,
                 timesOfDay.isEmpty() ? TimeRanges.Kind.NONE : FormatDetector.detectRanges(file, secondColumn),
+                TimeRanges.findConvention(timesOfDay),
                 null);
         hasCompactClockTimes = DateFormats.areCompactClockTimes(timesOfDay);
     }
@@ -147,7 +148,7 @@ final class KeyParser {
             throw new InvalidInputException(
                     "expected a time of day, such as 13:30 (for numbered hours, see --period-column)");
         }
-        return parser.parseIsoText(timeOfDayFormat.toIsoText(date + " " + clockTime));
+        return parser.parseText(date + " " + clockTime, timeOfDayFormat);
     }
 
     /** Returns an instant, or on a day with a clock change the start that the period has on the clock. */

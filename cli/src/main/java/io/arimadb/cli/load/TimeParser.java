@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.DateFormats;
+import io.arimadb.cli.load.text.RangeOffsets;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.cli.load.text.ZoneAbbreviations;
 import io.arimadb.sql.type.DateTimeParser;
@@ -34,6 +35,7 @@ record TimeParser(
         DateFormat format,
         @Nullable ZoneId timeZone,
         ZoneAbbreviations abbreviations,
+        RangeOffsets rangeOffsets,
         AtomicReference<@Nullable Boolean> hasOffsets) {
     private static final CharMatcher ZONE_PADDING = CharMatcher.anyOf("() ");
     private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(UTC?|GMT) ?(?<offset>[-+][\\d:]+)");
@@ -47,7 +49,13 @@ record TimeParser(
     record ParsedTime(long micros, boolean isInstant, boolean isRepeat) {}
 
     TimeParser(ColumnType type, DateFormat format, @Nullable ZoneId timeZone) {
-        this(type, format, timeZone, new ZoneAbbreviations(timeZone), new AtomicReference<>());
+        this(
+                type,
+                format,
+                timeZone,
+                new ZoneAbbreviations(timeZone),
+                new RangeOffsets(timeZone),
+                new AtomicReference<>());
     }
 
     /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
@@ -57,7 +65,7 @@ record TimeParser(
 
     ParsedTime parseTime(String text) {
         if (format.ranges() != TimeRanges.Kind.NONE || format.serialEpoch() != null) {
-            return parseIsoText(format.toIsoText(text));
+            return parseText(text, format);
         }
         if (DateFormats.hasCanonicalLayout(text, text.length())) {
             return new ParsedTime(parseLocalMicros(text), false, false);
@@ -71,8 +79,41 @@ record TimeParser(
         return parseIsoText(format.toIsoText(text));
     }
 
-    /** Refuses to drop an offset, as PostgreSQL would: that creates duplicates and gaps. */
-    ParsedTime parseIsoText(String text) {
+    /** Parses a time, or the start of a range. */
+    ParsedTime parseText(String text, DateFormat textFormat) {
+        ParsedTime time = parseIsoText(textFormat.toIsoText(text));
+        if (!time.isInstant || textFormat.ranges() == TimeRanges.Kind.NONE) {
+            return time;
+        }
+        return TimeRanges.findRangeWithEndZone(text)
+                .filter(range -> range.zone().indexOf('/') < 0)
+                .map(range -> resolveRangeStart(range, time.micros, textFormat))
+                .orElse(time);
+    }
+
+    /** {@code assumedMicros} is the start of {@code range} at the offset of its end. */
+    private ParsedTime resolveRangeStart(TimeRanges.RangeText range, long assumedMicros, DateFormat textFormat) {
+        long startMicros = parseLocalMicros(DateFormats.toIsoText(range.start(), textFormat.order()));
+        LocalDateTime start = DateTimes.toLocalDateTime(startMicros);
+        boolean hasEndDate = !DateFormats.isClockTime(range.end());
+        String endText = hasEndDate ? range.end() : start.toLocalDate() + " " + range.end();
+        LocalDateTime end =
+                DateTimes.toLocalDateTime(parseLocalMicros(DateFormats.toIsoText(endText, textFormat.order())));
+        RangeOffsets.Range localRange = new RangeOffsets.Range(
+                start,
+                // An end less than an hour before the start is in the hour that repeats.
+                hasEndDate || end.isAfter(start.minusHours(1)) ? end : end.plusDays(1),
+                ZONE_PADDING.trimFrom(range.zone()),
+                ZoneOffset.ofTotalSeconds((int) ((startMicros - assumedMicros) / DateTimes.MICROS_PER_SECOND)));
+        ZoneOffset offset = rangeOffsets.findStartOffset(localRange, textFormat.rangeConvention());
+        return new ParsedTime(DateTimes.toEpochMicros(start.toInstant(offset)), true, false);
+    }
+
+    /**
+     * Refuses to drop an offset, as PostgreSQL would: that creates duplicates and gaps. A zero offset is no exception,
+     * since a timestamp column may hold local times, and Parquet stores every instant in UTC.
+     */
+    private ParsedTime parseIsoText(String text) {
         int zoneIndex = DateFormats.findZoneIndex(text);
         if (zoneIndex == text.length()) {
             return new ParsedTime(parseLocalMicros(text), false, false);
@@ -88,9 +129,9 @@ record TimeParser(
                 parseInstantMicros(text.substring(0, zoneIndex) + resolveZone(zone, text.substring(0, zoneIndex)));
         if (type != ColumnType.TIMESTAMPTZ
                 && timeZone == null
-                && micros != parseLocalMicros(text.substring(0, zoneIndex))) {
+                && (type == ColumnType.TIMESTAMP || micros != parseLocalMicros(text.substring(0, zoneIndex)))) {
             throw new InvalidInputException(
-                    "a column of type %s cannot store an offset; use timestamptz, or convert to local times with --time-zone",
+                    "a column of type %s cannot store an offset; use timestamptz, or convert to local times with --time-zone, which takes a region or UTC",
                     type.getSqlName());
         }
         return new ParsedTime(micros, true, false);
@@ -166,7 +207,10 @@ record TimeParser(
             throw new InvalidInputException(
                     "the zone %s is ambiguous; write an offset such as +01:00 or UTC+01:00", zone);
         }
-        return abbreviations.findOffset(zone).map(ZoneOffset::getId).orElse(zone);
+        return abbreviations
+                .findOffset(zone, DateTimes.toLocalDateTime(parseLocalMicros(localTime)))
+                .map(ZoneOffset::getId)
+                .orElse(zone);
     }
 
     /** Beside times with an offset, those without one are local, and UTC is no safe default. */

@@ -13,8 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local times and periods give one instant for each reading across clock changes. */
 class ClockChangeTest {
@@ -235,6 +239,58 @@ class ClockChangeTest {
         Path file = writeFile("time,v", List.of("2024-03-10 01:00,0", "2024-03-10 02:00,-999.0", "2024-03-10 03:00,1"));
 
         loadIntoNewTable(file, NEW_YORK, "--null=-999").assertIsSeries("2024-03-10T06:00", 60, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Europe/Berlin, 2024-03-31", "Europe/Berlin, 2024-10-27"})
+    void refusesMidnightThatEndsDayOfClockChange(ZoneId zone, LocalDate date) throws Exception {
+        ZonedDateTime firstTime = date.atStartOfDay(zone).plusHours(1);
+        List<String> lines = new ArrayList<>();
+        for (ZonedDateTime time = firstTime; time.toLocalDate().equals(date); time = time.plusHours(1)) {
+            lines.add(time.toLocalDateTime() + "," + lines.size());
+        }
+        lines.add(date + "T00:00," + lines.size());
+        Path file = writeFile("time,v", lines);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--time-zone=" + zone)).hasMessageContaining("--midnight end");
+        loadIntoNewTable(file, "--time-zone=" + zone, "--midnight=end")
+                .assertIsSeries(
+                        LocalDateTime.ofInstant(firstTime.toInstant(), ZoneOffset.UTC)
+                                .toString(),
+                        60,
+                        lines.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 60})
+    void resolvesEachSeriesInItsOwnDirection(int stepMinutes) throws Exception {
+        LoadedFile loaded =
+                loadIntoNewTable(writeSeriesOfBothDirections("2024-11-02T00:00:00Z", stepMinutes), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSize(800)
+                .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
+    }
+
+    @Test
+    void refusesRepeatedTimeOfUnknownDirection() throws Exception {
+        Path file = writeSeriesOfBothDirections("2024-11-02T00:30:00Z", 60);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
+    }
+
+    /** Writes three ascending series and a descending one. The last column names each row's instant. */
+    private Path writeSeriesOfBothDirections(String firstTime, int stepMinutes) throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (String feeder : List.of("A", "B", "C", "D")) {
+            List<String> series = IntStream.range(0, 200)
+                    .mapToObj(index -> Instant.parse(firstTime).plusSeconds(60L * index * stepMinutes))
+                    .map(time ->
+                            LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")) + "," + feeder + ",at " + time)
+                    .toList();
+            lines.addAll(feeder.equals("D") ? series.reversed() : series);
+        }
+        return writeFile("time,feeder,label", lines);
     }
 
     private Path writeTimes(String prefix, String times) throws IOException {

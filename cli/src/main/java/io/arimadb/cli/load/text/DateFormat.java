@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param serialEpoch the day of the number 0, if numbers are a spreadsheet's serial dates
  */
 public record DateFormat(
-        DateOrder order, TimeRanges.Kind ranges, @Nullable LocalDate serialEpoch) {
+        DateOrder order,
+        TimeRanges.Kind ranges,
+        TimeRanges.Convention rangeConvention,
+        @Nullable LocalDate serialEpoch) {
     private static final Pattern SERIAL_DATE = Pattern.compile("\\d{5}([.,]\\d*)?");
     private static final double SERIAL_1970 = 25_569;
     private static final double SERIAL_2100 = 73_051;

@@ -20,20 +20,18 @@ import java.util.stream.Stream;
 /** Rewrites common formats of dates and times as ISO 8601, for the parser that the server uses. */
 public final class DateFormats {
     private static final int MIN_DATE_LENGTH = 8;
-    private static final List<String> MONTHS =
-            List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
-    private static final Pattern DATE_TIME =
-            Pattern.compile("""
+    private static final Pattern DATE_TIME = Pattern.compile(
+            """
             ((mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\\h+)?
             (   (?<first>\\d{1,4}) (?<separator>[-/.]) (?<second>\\d{1,2}) \\k<separator> (?<third>\\d{1,4})
               | (?<compact>\\d{8})(?=[T\\h])
-              | (?<dayBefore>\\d{1,2})? (st|nd|rd|th)? [-/.\\h]* (?<month>%s)[a-z]* [-/.\\h]*
+              | (?<dayBefore>\\d{1,2})? (st|nd|rd|th)? [-/.\\h]* (?<month>(%s)[a-z]*) [-/.\\h]*
                 ((?<dayAfter>\\d{1,2}) (st|nd|rd|th)? [-/,\\h]+)? (?<year>\\d{4}|\\d{2})
             )
             (   [T,:\\h]+ (?<hour>\\d{1,2}) (?<minutes>:\\d{2}(:\\d{2}([.,]\\d+)?)?) \\h* (?<meridiem>[ap]m\\b)?
                 \\h* (?<zone>[-+(*a-z].*)?
             )?
-            """.formatted(String.join("|", MONTHS)), Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
+            """.formatted(String.join("|", MonthNames.ABBREVIATIONS)), Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
 
     private static final Pattern COMPACT_DATE_TIME =
             Pattern.compile("((?:19|20)\\d{2})(0[1-9]|1[0-2])(?:([0-3]\\d)(?:T?([0-2]\\d)([0-5]\\d)?([0-5]\\d)?)?)?");
@@ -64,6 +62,23 @@ public final class DateFormats {
         return matcher.matches()
                 ? Optional.of(matcher.group(4) == null ? ColumnType.DATE : ColumnType.TIMESTAMP)
                 : Optional.empty();
+    }
+
+    /** Returns 3 if {@code text} is a quarter, 1 if it is a month without a day, and otherwise 0. */
+    public static int countMonths(String text) {
+        if (YEAR_AND_QUARTER.matcher(text).matches()
+                || QUARTER_AND_YEAR.matcher(text).matches()) {
+            return 3;
+        }
+        Matcher named = DATE_TIME.matcher(text);
+        Matcher compact = COMPACT_DATE_TIME.matcher(text);
+        boolean isMonth = findStartOfMonth(text).isPresent()
+                || (compact.matches() && compact.group(3) == null)
+                || (named.matches()
+                        && named.group("month") != null
+                        && named.group("dayBefore") == null
+                        && named.group("dayAfter") == null);
+        return isMonth ? 1 : 0;
     }
 
     /** Returns whether {@code values} are times of day without a colon, such as 30, 100 and 1330. */
@@ -205,7 +220,8 @@ public final class DateFormats {
                     List.of(compact.substring(0, 4), compact.substring(4, 6), compact.substring(6)));
         }
         String year = matcher.group("year");
-        String month = Integer.toString(MONTHS.indexOf(Ascii.toLowerCase(matcher.group("month"))) + 1);
+        String month =
+                Integer.toString(MonthNames.parseMonth(matcher.group("month")).getValue());
         List<String> days = Stream.of(matcher.group("dayBefore"), matcher.group("dayAfter"))
                 .filter(Objects::nonNull)
                 .toList();

@@ -2,6 +2,9 @@ package io.arimadb.cli.load.text;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +25,7 @@ public final class TimeRanges {
     /** The offsets west of Greenwich that are not whole hours: Newfoundland, Venezuela and the Marquesas. */
     private static final Set<Integer> FRACTIONAL_OFFSET_MINUTES = Set.of(150, 210, 270, 570);
 
+    private static final Pattern CLOCK_TIME = Pattern.compile("\\d{1,2}:\\d{2}");
     private static final Pattern TEXT_AFTER_CLOCK = Pattern.compile("[^:]*:\\d{2}(:\\d{2}(\\.\\d+)?)?(?<suffix>.*)");
 
     /** The ranges that a column holds. */
@@ -56,7 +60,35 @@ public final class TimeRanges {
         }
     }
 
+    /** The two times of a range, without the {@code zone} that follows only its end. */
+    public record RangeText(String start, String end, String zone) {}
+
+    /**
+     * What is common to a column's ranges whose zone follows only the end.
+     *
+     * @param hasOneZone whether they all name the same zone
+     * @param usualMinutes the most frequent difference of their times of day, or -1 without such ranges
+     */
+    public record Convention(boolean hasOneZone, int usualMinutes) {}
+
     private TimeRanges() {}
+
+    public static Convention findConvention(List<String> values) {
+        List<RangeText> ranges = values.stream()
+                .flatMap(value -> findRangeWithEndZone(value).stream())
+                .toList();
+        Multiset<Integer> lengths = ranges.stream()
+                .map(range -> Math.floorMod(
+                        findMinuteOfDay(range.end) - findMinuteOfDay(range.start), PeriodColumns.MINUTES_PER_DAY))
+                .collect(ImmutableMultiset.toImmutableMultiset());
+        return new Convention(
+                ranges.stream().map(RangeText::zone).distinct().count() == 1,
+                Multisets.copyHighestCountFirst(lengths).stream().findFirst().orElse(-1));
+    }
+
+    public static Optional<RangeText> findRangeWithEndZone(String text) {
+        return findSeparatedRange(text).filter(range -> !range.zone.isEmpty());
+    }
 
     /**
      * Returns the kind of a column's ranges, or nothing if the ends of {@code values} such as 01:00-02:00 may also be UTC
@@ -109,22 +141,34 @@ public final class TimeRanges {
 
     /** Returns the start of {@code text} if it can only be a range, and otherwise {@code text}. */
     public static String removeSeparatedEnd(String text) {
+        return findSeparatedRange(text).map(range -> range.start + range.zone).orElse(text);
+    }
+
+    private static Optional<RangeText> findSeparatedRange(String text) {
         Matcher matcher = SEPARATED_RANGE.matcher(text);
         if (!matcher.matches()) {
-            return text;
+            return Optional.empty();
         }
         String start = matcher.group("start");
+        String end = matcher.group("end");
         Matcher startClock = TEXT_AFTER_CLOCK.matcher(start);
-        Matcher endClock = TEXT_AFTER_CLOCK.matcher(matcher.group("end"));
+        Matcher endClock = TEXT_AFTER_CLOCK.matcher(end);
         if (startClock.matches() != endClock.matches()) {
-            return text;
+            return Optional.empty();
         }
         if (!startClock.matches() || !startClock.group("suffix").isEmpty()) {
-            return start;
+            return Optional.of(new RangeText(start, end, ""));
         }
         // A zone after the end applies to both times, but PM in "11:00 - 12:00 PM" does not.
         String suffix = endClock.group("suffix");
-        return suffix.matches("(?i)\\h*[ap]m\\b.*") ? text : start + suffix;
+        return suffix.matches("(?i)\\h*[ap]m\\b.*")
+                ? Optional.empty()
+                : Optional.of(new RangeText(start, end.substring(0, endClock.start("suffix")), suffix));
+    }
+
+    private static int findMinuteOfDay(String text) {
+        Matcher matcher = CLOCK_TIME.matcher(text);
+        return matcher.find() ? toMinutes(matcher.group()) : 0;
     }
 
     private static Optional<ClockPair> findClockPair(String text) {

@@ -1,0 +1,13 @@
+# The order of rows was misjudged at clock changes
+
+Case: `loader_clock_change_order`. Found by a model testing the loader. Tests: `ClockChangeTest`.
+
+**A final `00:00` was stored a day early** on the day of a clock change. `KeyOrder` looked for a row that is exactly 24 hours early,
+but that day has 23 or 25. It now accepts those lengths. Where clocks change at midnight, the row was also deferred, and never reached
+`KeyOrder`; it now does, with an approximate key.
+
+**The repeated hours of a descending series among ascending ones were exchanged**, since one direction applied to the whole file.
+The rows of a series at a clock change now decide, if they fit only one direction. If they do not, and the sampled times show series of
+both directions, the file is refused.
+
+The fixes have no cost beyond those refusals.

@@ -1,0 +1,10 @@
+# A file's column `A-` filled a table's column `A+`
+
+Found by a model testing the loader, as a lead without a script. `--replace` overwrote import readings with export readings,
+because `ColumnNames` compared only letters and digits. The same held for `Price ($)` and `Price (€)`, and for `1.11` and `11.1`.
+
+Names now must agree in their signs and in the separators between digits, and their symbols must not conflict. A `-` or `+` that
+joins two words, and the symbol of a unit, may be absent from one name, so `Day-ahead price (€/MWh)` still fills
+`day_ahead_price_mwh`. Test: `AmbiguousInputTest.refusesColumnWithOtherSymbols`.
+
+Cost: `A+` no longer matches `a`, which `A-` would match too. Such a load needs `--columns`.
