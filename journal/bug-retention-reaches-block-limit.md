@@ -1,4 +1,4 @@
-# Small writes stop while one of three coordinators is down (open)
+# Small writes stopped while one of three coordinators was down
 
 Case: `core_retention_reaches_block_limit`. Found by a model testing the core.
 
@@ -8,14 +8,25 @@ failed with `53100`, even after DROP TABLE.
 **Cause.** Only a shortage of bytes ended the retention.
 
 **First fix.** Workers report how full their index is, and the retention ends at 80% of that limit too
-(`RetentionTest.retentionEndsBeforeWorkerReachesItsLimitOfBlocks`). It still holds for dropped and deleted blocks, so DROP TABLE helps.
+(`RetentionTest.retentionEndsBeforeWorkerReachesItsLimitOfBlocks`).
 
-**Why it is open again.** f6b208e4 retains compacted blocks until the coordinator returns, since a recovery from that coordinator would
-otherwise lose their rows. Merges pause at 80%, and unmerged blocks fill the rest. A model testing that change saw `53100` after 17,024
-one-row INSERTs with a 64 MiB worker heap, in one run without a control. That is about 280,000 for each GiB. The change stays, because a
-refused write is better than lost rows.
+**Regression.** f6b208e4 retained all compacted blocks until the coordinator returned, since a recovery from that coordinator would
+otherwise lose their rows. Merges paused at 80%, and unmerged blocks filled the rest. A model testing that change saw `53100` after 17,024
+one-row INSERTs with a 64 MiB worker heap. The pause also stopped the rewrites that free deleted rows.
 
-**Not attempted.** Only the blocks that the absent coordinator's log can list need retaining. One that was both written and compacted after
-that coordinator's last entry could be released at once, if the leader knew an upper bound of that entry.
+**Fix.** Only a block that the absent coordinator's log can list needs that guarantee. Its known commit index is no bound of its log, and
+Ratis keeps sending new entries to a follower that does not answer, any of which may arrive. So after a request without a reply, the leader
+sends only keepalives until one is answered. The highest index that it has sent then bounds the log, and with it the transactions whose
+blocks the log lists. A compacted block of a later transaction gets the limits of a deleted one, and such blocks are merged and rewritten
+however full a worker is. A new leader must assume that its predecessors sent everything, so each verdict is logged (catalog format 6).
+Otherwise every election would make all retained blocks permanent.
 
-**Test.** `RetentionTest.smallBlocksAreMergedNearTheLimitOfBlocksWhileACoordinatorIsDown`, which is expected to fail.
+**Rejected on paper.** Releasing the later blocks at once would save disk space. But a coordinator that catches up passes through states
+that list them, and a recovery from such a state would lack rows. That now needs an outage that reached one of the limits, and the loss of
+the other disks before the catch-up ends. The recovery reports the time ranges, as for an old backup.
+
+**Tests.** `RetentionTest.smallBlocksAreMergedNearTheLimitOfBlocksWhileACoordinatorIsDown` and the two after it;
+`CoordinatorProgressTest`.
+
+**Cost.** One round trip after each failed Raft request. The deleted rows of a partly deleted block that the absent coordinator lists keep
+their space until it returns: the block's other rows exist nowhere else in that coordinator's catalog.

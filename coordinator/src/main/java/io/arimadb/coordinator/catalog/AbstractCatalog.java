@@ -62,8 +62,8 @@ public abstract class AbstractCatalog implements Catalog {
     }
 
     @Override
-    public long getFullyReplicatedIndex() {
-        return state.getLogIndex();
+    public List<CoordinatorProgress> getCoordinatorProgress() {
+        return List.of(new CoordinatorProgress(state.getLogIndex(), Long.MAX_VALUE));
     }
 
     @Override

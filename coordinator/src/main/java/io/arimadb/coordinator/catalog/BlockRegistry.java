@@ -59,6 +59,13 @@ record BlockRegistry(
         return new BlockRegistry(replicas, retired.plus(block.id(), block), uncommittedByTransactionId);
     }
 
+    BlockRegistry markUnlisted(BlockId blockId) {
+        RetiredBlock block = retired.get(blockId);
+        return block == null
+                ? this
+                : retireBlock(new RetiredBlock(blockId, block.tableId(), block.lastTransactionId(), false));
+    }
+
     BlockRegistry releaseBlock(BlockId blockId) {
         return new BlockRegistry(replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId);
     }

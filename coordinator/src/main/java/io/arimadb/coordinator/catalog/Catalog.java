@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -61,8 +62,8 @@ public interface Catalog {
     /** Returns the leader as this coordinator last saw it. */
     OptionalInt getLeaderId();
 
-    /** Returns a log index that every coordinator, reachable or not, is known to have committed. */
-    long getFullyReplicatedIndex();
+    /** Returns the progress of every coordinator, reachable or not, by id. It is valid only on the leader. */
+    List<CoordinatorProgress> getCoordinatorProgress();
 
     /** Returns where nodes report the positions that they have seen. A rolled-back catalog is unavailable. */
     WitnessReports getWitnessReports();

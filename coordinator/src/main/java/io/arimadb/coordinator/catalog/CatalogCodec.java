@@ -121,7 +121,7 @@ public final class CatalogCodec {
         if (retired != null) {
             message.setRetiredTableId(retired.tableId())
                     .setLastTransactionId(retired.lastTransactionId())
-                    .setIsCompacted(retired.isCompacted());
+                    .setIsNeededForRecovery(retired.isNeededForRecovery());
         }
         state.findUncommittedBlock(blockId)
                 .ifPresent(block ->
@@ -138,7 +138,10 @@ public final class CatalogCodec {
         }
         return message.hasRetiredTableId()
                 ? extended.retireBlock(new RetiredBlock(
-                        blockId, message.getRetiredTableId(), message.getLastTransactionId(), message.getIsCompacted()))
+                        blockId,
+                        message.getRetiredTableId(),
+                        message.getLastTransactionId(),
+                        message.getIsNeededForRecovery()))
                 : extended;
     }
 

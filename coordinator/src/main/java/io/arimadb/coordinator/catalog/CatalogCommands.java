@@ -222,6 +222,13 @@ public final class CatalogCommands {
         return CatalogCommand.newBuilder().setReleaseBlocks(command).build();
     }
 
+    /** Records that no lagging coordinator lists these retired blocks, which a later leader could not tell. */
+    public static CatalogCommand markBlocksUnlisted(Collection<BlockId> blockIds) {
+        CatalogCommand.ReleaseBlocks.Builder command = CatalogCommand.ReleaseBlocks.newBuilder();
+        blockIds.forEach(blockId -> command.addUnlistedBlockIds(BlockMessages.toMessage(blockId)));
+        return CatalogCommand.newBuilder().setReleaseBlocks(command).build();
+    }
+
     /** Pins the table's current snapshot. The result is the search id: the earlier one if the request id repeats. */
     public static CatalogCommand submitSearch(SearchDefinition definition) {
         return CatalogCommand.newBuilder().setSubmitSearch(definition).build();

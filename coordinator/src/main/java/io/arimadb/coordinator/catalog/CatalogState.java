@@ -111,6 +111,10 @@ public final class CatalogState {
         return transactions.open().values();
     }
 
+    public long getLastTransactionId() {
+        return transactions.lastId();
+    }
+
     public boolean isTransactionOpen(long transactionId) {
         return transactions.open().containsKey(transactionId);
     }
@@ -175,10 +179,10 @@ public final class CatalogState {
         return blocks.retired().keySet().stream().filter(this::isReleasable).toList();
     }
 
-    /** Returns whether the block is retired, and a compaction has moved its rows to other blocks. */
-    public boolean isCompacted(BlockId blockId) {
+    /** Returns whether the block is retired, and {@link RetiredBlock#isNeededForRecovery}. */
+    public boolean isNeededForRecovery(BlockId blockId) {
         RetiredBlock block = blocks.retired().get(blockId);
-        return block != null && block.isCompacted();
+        return block != null && block.isNeededForRecovery();
     }
 
     /**
@@ -223,7 +227,7 @@ public final class CatalogState {
         return searches.pinnedSnapshots();
     }
 
-    boolean isReleasable(BlockId blockId) {
+    public boolean isReleasable(BlockId blockId) {
         RetiredBlock block = blocks.retired().get(blockId);
         return block != null
                 && !transactions.isPinned(block)

@@ -154,6 +154,8 @@ final class CommandExecutor {
                 .map(BlockMessages::fromMessage)
                 .filter(previous::isReleasable)
                 .forEach(blockId -> next.blocks = next.blocks.releaseBlock(blockId));
+        command.getUnlistedBlockIdsList()
+                .forEach(blockId -> next.blocks = next.blocks.markUnlisted(BlockMessages.fromMessage(blockId)));
     }
 
     private void submitSearch(SearchDefinition definition) {

@@ -6,6 +6,7 @@ import io.arimadb.storage.BlockId;
  * A block that has left its table, and that readers of an older snapshot may still need.
  *
  * @param lastTransactionId the newest transaction at the time of retirement; later ones cannot see the block
- * @param isCompacted whether a compaction retired it, rather than a deletion of all its rows
+ * @param isNeededForRecovery whether a compaction retired it, rather than a deletion of all its rows, and a lagging
+ *     coordinator may list it
  */
-public record RetiredBlock(BlockId id, long tableId, long lastTransactionId, boolean isCompacted) {}
+public record RetiredBlock(BlockId id, long tableId, long lastTransactionId, boolean isNeededForRecovery) {}

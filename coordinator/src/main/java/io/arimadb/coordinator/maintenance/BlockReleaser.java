@@ -3,14 +3,17 @@ package io.arimadb.coordinator.maintenance;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.storage.BlockId;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -20,7 +23,7 @@ import java.util.stream.Collectors;
  *
  * <p>A block also stays while some coordinator has not committed its retirement, so that a recovery from that
  * coordinator finds all of its rows. A long outage or a shortage of disk space ends this retention only for a block
- * whose rows a user has deleted.
+ * whose rows a user has deleted, or that was written after the end of that coordinator's log.
  */
 final class BlockReleaser {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
@@ -38,10 +41,21 @@ final class BlockReleaser {
     private final long epoch;
     private final GracePeriod<BlockId> gracePeriod;
     private final GracePeriod<BlockId> retention;
-    /** The latest state that every coordinator is known to have reached, and the next one to wait for. */
-    private CatalogState replicatedState = CatalogState.EMPTY;
+    private final Map<Integer, CommittedState> committedStatesByCoordinatorId = new HashMap<>();
 
-    private CatalogState awaitedState = CatalogState.EMPTY;
+    /** The latest state that one coordinator is known to have reached, and the next one to wait for. */
+    private static final class CommittedState {
+        private CatalogState reached = CatalogState.EMPTY;
+        private CatalogState awaited = CatalogState.EMPTY;
+
+        CatalogState advanceState(CatalogState latest, long commitIndex) {
+            if (awaited.getLogIndex() <= commitIndex) {
+                reached = latest.getLogIndex() <= commitIndex ? latest : awaited;
+                awaited = latest;
+            }
+            return reached;
+        }
+    }
 
     BlockReleaser(MaintenanceContext context, InventoryTracker tracker, long epoch) {
         this.catalog = context.catalog();
@@ -56,14 +70,30 @@ final class BlockReleaser {
         CatalogState state = catalog.getLocalState();
         List<BlockId> releasableIds = state.getReleasableBlocks();
         Set<BlockId> expiredIds = new HashSet<>(retention.updateKeys(releasableIds));
-        Set<BlockId> unneededIds = new HashSet<>(updateReplicatedState(state).getReleasableBlocks());
+        Set<BlockId> retainedIds = new HashSet<>();
+        Set<BlockId> listedIds = new HashSet<>();
+        List<CoordinatorProgress> coordinators = catalog.getCoordinatorProgress();
+        for (int id = 0; id < coordinators.size(); id++) {
+            CoordinatorProgress progress = coordinators.get(id);
+            CatalogState committed = committedStatesByCoordinatorId
+                    .computeIfAbsent(id, _ -> new CommittedState())
+                    .advanceState(state, progress.commitIndex());
+            for (BlockId blockId : releasableIds) {
+                if (!committed.isReleasable(blockId)) {
+                    retainedIds.add(blockId);
+                    if (blockId.transactionId() <= progress.lastTransactionId()) {
+                        listedIds.add(blockId);
+                    }
+                }
+            }
+        }
         Set<Integer> fullWorkerIds = membership.getWorkers().stream()
                 .filter(BlockReleaser::isShortOfSpace)
                 .map(WorkerStatus::id)
                 .collect(Collectors.toSet());
         List<BlockId> releasedIds = gracePeriod.updateKeys(releasableIds).stream()
-                .filter(blockId -> unneededIds.contains(blockId)
-                        || (!state.isCompacted(blockId)
+                .filter(blockId -> !retainedIds.contains(blockId)
+                        || (!state.isNeededForRecovery(blockId)
                                 && (expiredIds.contains(blockId)
                                         || !Collections.disjoint(fullWorkerIds, state.getReplicas(blockId)))))
                 .limit(MAX_BLOCKS_PER_RECORD)
@@ -72,15 +102,15 @@ final class BlockReleaser {
             catalog.executeAsLeader(epoch, CatalogCommands.releaseBlocks(releasedIds));
             releasedIds.forEach(blockId -> tracker.requestListings(state.getReplicas(blockId)));
         }
-    }
-
-    private CatalogState updateReplicatedState(CatalogState latest) {
-        long replicatedIndex = catalog.getFullyReplicatedIndex();
-        if (awaitedState.getLogIndex() <= replicatedIndex) {
-            replicatedState = latest.getLogIndex() <= replicatedIndex ? latest : awaitedState;
-            awaitedState = latest;
+        List<BlockId> unlistedIds = releasableIds.stream()
+                .filter(blockId -> state.isNeededForRecovery(blockId)
+                        && retainedIds.contains(blockId)
+                        && !listedIds.contains(blockId))
+                .limit(MAX_BLOCKS_PER_RECORD)
+                .toList();
+        if (!unlistedIds.isEmpty()) {
+            catalog.executeAsLeader(epoch, CatalogCommands.markBlocksUnlisted(unlistedIds));
         }
-        return replicatedState;
     }
 
     static boolean isShortOfSpace(WorkerStatus worker) {

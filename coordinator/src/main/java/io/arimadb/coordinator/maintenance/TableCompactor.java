@@ -11,8 +11,10 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -161,7 +164,7 @@ final class TableCompactor implements AutoCloseable {
 
     private boolean compactTable(TableSnapshot table, Run run, boolean isRequested) {
         CatalogState state = context.catalog().getLocalState();
-        if (context.listWritableWorkers().size() < state.getReplicationFactor() || lacksSpaceForRetention()) {
+        if (context.listWritableWorkers().size() < state.getReplicationFactor()) {
             return false;
         }
         if (isRequested) {
@@ -169,7 +172,10 @@ final class TableCompactor implements AutoCloseable {
             // Counting the keys can take longer than START_TIMEOUT.
             run.clusteringStart.set(true);
         }
-        boolean isDeferred = loads.isLoading(state, table) && !isRequested;
+        long lastRetainedId = getLastRetainedTransactionId();
+        Predicate<BlockEntry> isReplaceable = block -> block.id().transactionId() > lastRetainedId;
+        boolean isDeferred = (loads.isLoading(state, table) && !isRequested)
+                || !table.getBlocks().stream().allMatch(isReplaceable);
         Optional<ClusteringPlanner> planner = isDeferred
                 ? Optional.empty()
                 : callUnlessFailed(failedPlans, table, () -> clusterer.createPlanner(table))
@@ -216,7 +222,7 @@ final class TableCompactor implements AutoCloseable {
             }
             return false;
         }
-        return !merges.chooseGroups(table, block -> merger.isReadable(table, block))
+        return !merges.chooseGroups(table, isReplaceable.and(block -> merger.isReadable(table, block)))
                         .isEmpty()
                 && runCompaction(
                         onlyRewrites ? failedRewrites : failedMerges,
@@ -224,13 +230,22 @@ final class TableCompactor implements AutoCloseable {
                         (transactionId, base) -> merger.mergeGroups(
                                 transactionId,
                                 base,
-                                merges.chooseGroups(base, block -> merger.isReadable(base, block))));
+                                merges.chooseGroups(base, isReplaceable.and(block -> merger.isReadable(base, block)))));
     }
 
-    /** {@link BlockReleaser} keeps the sources of a compaction until every coordinator has it, so another would only fill the disks. */
-    private boolean lacksSpaceForRetention() {
-        return context.catalog().getFullyReplicatedIndex() < lastCompactionIndex.get()
-                && context.membership().getWorkers().stream().anyMatch(BlockReleaser::isShortOfSpace);
+    /**
+     * Returns the last transaction whose blocks must not be compacted now, or -1. {@link BlockReleaser} keeps a compacted
+     * block that a lagging coordinator may list, so compacting it would only fill a worker that is short of space.
+     */
+    private long getLastRetainedTransactionId() {
+        if (context.membership().getWorkers().stream().noneMatch(BlockReleaser::isShortOfSpace)) {
+            return -1;
+        }
+        return context.catalog().getCoordinatorProgress().stream()
+                .filter(progress -> progress.commitIndex() < lastCompactionIndex.get())
+                .mapToLong(CoordinatorProgress::lastTransactionId)
+                .max()
+                .orElse(-1);
     }
 
     private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner) {

@@ -16,7 +16,7 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     private final List<Registration> runningServices = new ArrayList<>();
     private final List<CatalogRecord> records = new ArrayList<>();
     private final AtomicLong epoch = new AtomicLong(1);
-    private volatile long maxFullyReplicatedIndex = Long.MAX_VALUE;
+    private volatile CoordinatorProgress stoppedFollower = new CoordinatorProgress(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}. */
     public InMemoryCatalog(int replicationFactor) {
@@ -58,14 +58,16 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         });
     }
 
-    /** Simulates a coordinator that commits nothing after {@code logIndex}. */
+    /** Simulates a coordinator that commits nothing after {@code logIndex}, and receives no further records. */
     public void limitFullyReplicatedIndex(long logIndex) {
-        maxFullyReplicatedIndex = logIndex;
+        stoppedFollower = new CoordinatorProgress(logIndex, getLocalState().getLastTransactionId());
     }
 
     @Override
-    public long getFullyReplicatedIndex() {
-        return Math.min(maxFullyReplicatedIndex, super.getFullyReplicatedIndex());
+    public List<CoordinatorProgress> getCoordinatorProgress() {
+        CoordinatorProgress leader = super.getCoordinatorProgress().getFirst();
+        CoordinatorProgress follower = stoppedFollower;
+        return List.of(leader, follower.commitIndex() < leader.commitIndex() ? follower : leader);
     }
 
     synchronized List<CatalogRecord> getRecords() {

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a stopped coordinator needs the blocks that its catalog lists. */
 class RetentionTest extends MaintenanceTestBase {
@@ -63,7 +62,7 @@ class RetentionTest extends MaintenanceTestBase {
         cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
         assertThat(compactor.compactTable(getTable())).isTrue();
         assertThat(CatalogCodec.decodeState(CatalogCodec.encodeState(cluster.catalog.read()))
-                        .isCompacted(blockId))
+                        .isNeededForRecovery(blockId))
                 .isTrue();
         if (isWorkerNearlyFull) {
             reportNearlyFullWorker();
@@ -99,9 +98,47 @@ class RetentionTest extends MaintenanceTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-retention-reaches-block-limit.md", withExceptions = AssertionError.class)
     void smallBlocksAreMergedNearTheLimitOfBlocksWhileACoordinatorIsDown() throws IOException {
         assertThat(mergeNearTheLimitOfBlocks(true)).isTrue();
+    }
+
+    @Test
+    void nearlyFullWorkerRewritesAndReleasesOnlyTheBlocksThatAStoppedCoordinatorCannotList() throws IOException {
+        startCluster(1, 1);
+        long commitIndex = cluster.catalog.read().getLogIndex();
+        BlockId listedId = insertKeys(1, 100);
+        cluster.catalog.limitFullyReplicatedIndex(commitIndex);
+        BlockId unlistedId = insertKeys(101, 200);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 199))));
+        reportNearlyFullWorker();
+        compactor = new TableCompactor(
+                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(getTable().blocksById()).containsKey(listedId).doesNotContainKey(unlistedId);
+        runRoundsUntil(() -> !cluster.listBlocks(1).contains(unlistedId));
+    }
+
+    @Test
+    void unlistedBlockStaysUntilAWorkerIsNearlyFullEvenUnderALaterLeader() throws IOException {
+        startCluster(1, 1);
+        long commitIndex = cluster.catalog.read().getLogIndex();
+        BlockId listedId = insertKeys(1, 100);
+        cluster.catalog.limitFullyReplicatedIndex(commitIndex);
+        BlockId unlistedId = insertKeys(101, 200);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 199))));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        assertThat(getTable().blocksById()).doesNotContainKeys(listedId, unlistedId);
+        runRounds(6);
+        assertThat(cluster.listBlocks(1)).contains(listedId, unlistedId);
+
+        // A new leader must assume that the coordinator has received the whole log.
+        cluster.catalog.limitFullyReplicatedIndex(commitIndex);
+        reportNearlyFullWorker();
+
+        runRoundsUntil(() -> !cluster.listBlocks(1).contains(unlistedId));
+        assertThat(getReplicas(listedId)).containsExactly(1);
     }
 
     /** Returns whether a table of one-row blocks is compacted. */

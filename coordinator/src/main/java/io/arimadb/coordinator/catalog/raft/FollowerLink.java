@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.CatalogState;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -11,10 +12,43 @@ final class FollowerLink {
     private final LogAppender appender;
     private final long term;
     private volatile long acknowledgedNextIndex;
+    private volatile boolean isAwaitingReply;
+
+    /** The follower's log ends at or before this index. An earlier leader may have sent it the whole log. */
+    private long lastSentIndex;
+
+    private long lastSentTransactionId = Long.MAX_VALUE;
 
     FollowerLink(LogAppender appender) {
         this.appender = appender;
         term = appender.getServer().getInfo().getCurrentTerm();
+        lastSentIndex = appender.getRaftLog().getNextIndex() - 1;
+    }
+
+    /** Returns whether the last request has had no reply. */
+    boolean isAwaitingReply() {
+        return isAwaitingReply;
+    }
+
+    /** Called before a request that can extend the follower's log to {@code lastIndex} is sent. */
+    synchronized void recordRequest(long lastIndex) {
+        isAwaitingReply = true;
+        if (lastIndex > lastSentIndex) {
+            lastSentIndex = lastIndex;
+            lastSentTransactionId = Long.MAX_VALUE;
+        }
+    }
+
+    void recordDelivery() {
+        isAwaitingReply = false;
+    }
+
+    /** Returns an upper bound of the transactions that have blocks in the follower's log. */
+    synchronized long getLastSentTransactionId(CatalogState state) {
+        if (state.getLogIndex() >= lastSentIndex) {
+            lastSentTransactionId = Math.min(lastSentTransactionId, state.getLastTransactionId());
+        }
+        return lastSentTransactionId;
     }
 
     /** Called on the appender's thread, before the appender handles {@code reply}. */

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -161,8 +162,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     @Override
-    public long getFullyReplicatedIndex() {
-        return node.getFullyReplicatedIndex();
+    public List<CoordinatorProgress> getCoordinatorProgress() {
+        return node.getCoordinatorProgress();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
@@ -22,7 +23,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -255,8 +256,12 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    long getFullyReplicatedIndex() {
-        return Collections.min(history.getHistory().getCommitIndexesList());
+    List<CoordinatorProgress> getCoordinatorProgress() {
+        return IntStream.range(0, config.peers().size())
+                .mapToObj(id -> new CoordinatorProgress(
+                        history.getHistory().getCommitIndexes(id),
+                        transport.getLastSentTransactionId(id, localState.get())))
+                .toList();
     }
 
     Admission getAdmission() {

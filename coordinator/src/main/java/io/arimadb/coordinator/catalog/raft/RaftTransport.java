@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.RaftStateMachine.SuspectFile;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
@@ -91,6 +92,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return attemptCounts.get(recipientId);
     }
 
+    /** See {@link FollowerLink#getLastSentTransactionId}. This coordinator's own log has no bound. */
+    long getLastSentTransactionId(int recipientId, CatalogState state) {
+        FollowerLink link = links.get(LocalRaftServer.toPeerId(recipientId));
+        return link == null ? Long.MAX_VALUE : link.getLastSentTransactionId(state);
+    }
+
     ElectionTimeout getElectionTimeout() {
         return electionTimeout;
     }
@@ -136,11 +143,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        checkFollower(request.getServerRequest());
-        FollowerLink link = requireNonNull(
-                links.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
+        FollowerLink link = prepareLink(
+                request.getServerRequest(),
+                request.getLeaderTerm(),
+                request.getEntriesCount() == 0
+                        ? -1
+                        : request.getEntriesList().getLast().getIndex());
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
                 waitForReply(sendEntries(request), () -> sendKeepalive(request, link)));
+        link.recordDelivery();
         link.recordReply(request, reply);
         return reply;
     }
@@ -148,9 +159,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         try {
-            checkFollower(request.getServerRequest());
-            return InstallSnapshotReplyProto.parseFrom(waitForReply(
-                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)), () -> {}));
+            FollowerLink link = prepareLink(
+                    request.getServerRequest(),
+                    request.getLeaderTerm(),
+                    request.getSnapshotChunk().getTermIndex().getIndex());
+            byte[] reply = waitForReply(
+                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)), () -> {});
+            link.recordDelivery();
+            return InstallSnapshotReplyProto.parseFrom(reply);
         } catch (IOException e) {
             if (request.getSnapshotChunk().getDone()) {
                 suspectFiles.add(SuspectFile.SNAPSHOT);
@@ -206,8 +222,24 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public void close() {}
 
-    private void checkFollower(RaftRpcRequestProto header) throws IOException {
+    /**
+     * Admits a request that can extend a follower's log to {@code lastIndex}. A request without a reply may still have
+     * arrived, so the next one waits for the reply to a keepalive. That bounds the log of an unreachable follower.
+     */
+    private FollowerLink prepareLink(RaftRpcRequestProto header, long term, long lastIndex) throws IOException {
         checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
+        FollowerLink link = requireNonNull(links.get(RaftPeerId.valueOf(header.getReplyId())));
+        if (link.isAwaitingReply()) {
+            var _ = waitForReply(
+                    sendEntries(toKeepalive(AppendEntriesRequestProto.newBuilder()
+                            .setServerRequest(header)
+                            .setLeaderTerm(term)
+                            .build())),
+                    () -> {});
+            link.recordKeepalive();
+        }
+        link.recordRequest(lastIndex);
+        return link;
     }
 
     /** Ratis retries a message after an {@code IOException}. */
