@@ -42,16 +42,22 @@ public final class CatalogRestore {
     /** Throws if a user of {@code state} would get rights from another user of that name in {@code backup}. */
     public static void checkUserNames(CatalogState state, StoredCatalog backup) {
         for (var message : backup.getUsersList()) {
-            UserIdentity identity = CatalogCodec.decodeUser(message).identity();
-            if (state.findUser(identity.name())
-                    .filter(user -> !user.isAdministrator() && !user.identity().equals(identity))
+            User backupUser = CatalogCodec.decodeUser(message);
+            if (state.findUser(backupUser.name())
+                    .filter(user -> !user.isAdministrator() && !isSameUser(user, backupUser))
                     .isPresent()) {
                 throw new ArimadbException(
                         ErrorCode.DUPLICATE_OBJECT,
                         "user \"%s\" already exists, and would get the tables, privileges and searches of the backup's user of that name; drop the user, and restore again"
-                                .formatted(identity.name()));
+                                .formatted(backupUser.name()));
             }
         }
+    }
+
+    /** All users of releases before 0.3.0 have the id 0, but each verifier has a random salt. */
+    private static boolean isSameUser(User first, User second) {
+        return first.identity().equals(second.identity())
+                && (first.identity().id() != 0 || first.verifier().equals(second.verifier()));
     }
 
     /** Logs outcomes of at most {@link #FRAGMENT_BYTES} in all, which the searches of {@link #publishBackup} then omit. */
@@ -77,7 +83,6 @@ public final class CatalogRestore {
      * backup}. An administrator who already exists stays as it is, and gets what the backup's user of that name owned.
      */
     public static void publishBackup(Catalog catalog, CatalogCommand.CommitTransaction commit, StoredCatalog backup) {
-        checkUserNames(catalog.read(), backup);
         ByteString content = StagedRestore.newBuilder()
                 .setCommit(commit)
                 .setCatalog(backup)
@@ -95,7 +100,7 @@ public final class CatalogRestore {
                 .build());
     }
 
-    static void commitRestore(CatalogState previous, StateBuilder next, long transactionId) {
+    static void commitRestore(CatalogState previous, StateBuilder next, long transactionId, int formatVersion) {
         OpenTransaction transaction = previous.transactions.getOpenTransaction(transactionId);
         StagedRestore restore = parseRestore(transaction);
         checkRestorable(
@@ -105,6 +110,9 @@ public final class CatalogRestore {
         new TableEditor(previous, next).commitTransaction(restore.getCommit());
 
         StoredCatalog backup = restore.getCatalog();
+        if (formatVersion > 5) {
+            checkUserNames(previous, backup);
+        }
         backup.getUsersList().stream()
                 .filter(user -> previous.findUser(user.getName()).isEmpty())
                 .forEach(user -> next.users = next.users.putUser(CatalogCodec.decodeUser(user)));

@@ -54,7 +54,8 @@ final class CommandExecutor {
             case ABORT_TRANSACTION ->
                 next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
             case STAGE_RESTORE -> next.transactions = next.transactions.stageRestore(command.getStageRestore());
-            case COMMIT_RESTORE -> CatalogRestore.commitRestore(previous, next, command.getCommitRestore());
+            case COMMIT_RESTORE ->
+                CatalogRestore.commitRestore(previous, next, command.getCommitRestore(), record.getFormatVersion());
             case CHANGE_REPLICAS -> changeReplicas(command.getChangeReplicas());
             case REPLACE_BLOCKS -> new TableEditor(previous, next).replaceBlocks(command.getReplaceBlocks());
             case RELEASE_BLOCKS -> releaseBlocks(command.getReleaseBlocks());

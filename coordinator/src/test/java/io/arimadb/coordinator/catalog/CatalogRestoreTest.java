@@ -4,13 +4,16 @@ import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StagedRestore;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.storage.KeyRangeSet;
+import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -122,6 +125,51 @@ class CatalogRestoreTest {
                 "alice",
                 () -> CatalogRestore.publishBackup(target, createCommit(ADMINISTRATOR), backup));
         assertThat(target.read().getTables()).isEmpty();
+    }
+
+    @Test
+    void refusesAUserWhoIsCreatedJustBeforeTheCommit() {
+        Catalog racingCatalog = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            if (arguments.length == 1 && arguments[0] instanceof CatalogCommand command && command.hasCommitRestore()) {
+                fixture.createUser("alice");
+            }
+            try {
+                return method.invoke(target, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+
+        assertRefused(
+                ErrorCode.DUPLICATE_OBJECT,
+                "alice",
+                () -> CatalogRestore.publishBackup(racingCatalog, createCommit(ADMINISTRATOR), backup));
+        assertThat(target.read().getTables()).isEmpty();
+
+        // Format version 5 committed such a restore, so its replay must too.
+        CatalogState replayed = CatalogState.EMPTY;
+        for (CatalogRecord record : target.getRecords()) {
+            replayed = CatalogStateMachine.applyRecord(
+                    replayed, record.toBuilder().setFormatVersion(5).build(), 1, replayed.getLogIndex() + 1);
+        }
+        assertThat(replayed.findTable("load")).isPresent();
+    }
+
+    @Test
+    void usersWithoutAnIdAreDistinguishedByTheirVerifiers() {
+        target.execute(
+                CatalogCommands.createUser(ADMINISTRATOR, new User(new UserIdentity("legacy", 0), "verifier", false)));
+        StoredCatalog.Builder legacyBackup = backup.toBuilder();
+        CatalogCommand.ChangeUser.Builder user =
+                legacyBackup.addUsersBuilder().setName("legacy").setVerifier("other verifier");
+        Runnable restore =
+                () -> CatalogRestore.publishBackup(target, createCommit(ADMINISTRATOR), legacyBackup.build());
+
+        assertRefused(ErrorCode.DUPLICATE_OBJECT, "legacy", restore);
+
+        user.setVerifier("verifier");
+        restore.run();
+        assertThat(target.read().findTable("load")).isPresent();
     }
 
     @Test
