@@ -174,6 +174,10 @@ public final class CatalogState {
         return blocks.replicas();
     }
 
+    public Collection<RetiredBlock> getRetiredBlocks() {
+        return blocks.retired().values();
+    }
+
     /** Returns the retired blocks that no running search and no open transaction pins. */
     public List<BlockId> getReleasableBlocks() {
         return blocks.retired().keySet().stream().filter(this::isReleasable).toList();

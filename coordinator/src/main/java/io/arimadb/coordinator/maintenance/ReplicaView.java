@@ -1,8 +1,11 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UncommittedBlock;
@@ -15,7 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** The catalog's replicas, combined with the workers' liveness and inventories at one moment. */
 final class ReplicaView {
@@ -84,14 +87,33 @@ final class ReplicaView {
     List<TableReplication> describeTables() {
         ListMultimap<String, UncommittedBlock> uncommittedByTable =
                 Multimaps.index(state.getUncommittedBlocks(), UncommittedBlock::tableName);
-        return Stream.concat(state.getTables().stream().map(TableSnapshot::name), uncommittedByTable.keySet().stream())
+        Multiset<String> retiredCounts = countUnderReplicatedRetiredBlocks();
+        return Streams.concat(
+                        state.getTables().stream().map(TableSnapshot::name),
+                        uncommittedByTable.keySet().stream(),
+                        retiredCounts.elementSet().stream())
                 .distinct()
                 .sorted()
-                .map(name -> describeTable(name, uncommittedByTable.get(name)))
+                .map(name -> describeTable(name, uncommittedByTable.get(name), retiredCounts.count(name)))
                 .toList();
     }
 
-    private TableReplication describeTable(String name, List<UncommittedBlock> uncommittedBlocks) {
+    /**
+     * Counts by table name, which is empty for a dropped table. A block without any available replica is omitted: no repair
+     * or deletion would clear it, and stopping another worker cannot harm it.
+     */
+    private Multiset<String> countUnderReplicatedRetiredBlocks() {
+        Map<Long, String> namesByTableId =
+                state.getTables().stream().collect(Collectors.toMap(TableSnapshot::id, TableSnapshot::name));
+        return state.getRetiredBlocks().stream()
+                .filter(block -> !isFullyReplicated(block.id())
+                        && !listAvailableReplicas(block.id()).isEmpty())
+                .map(block -> namesByTableId.getOrDefault(block.tableId(), ""))
+                .collect(ImmutableMultiset.toImmutableMultiset());
+    }
+
+    private TableReplication describeTable(
+            String name, List<UncommittedBlock> uncommittedBlocks, int underReplicatedRetiredCount) {
         Map<BlockId, Long> byteCounts = new HashMap<>();
         state.findTable(name)
                 .ifPresent(table -> table.getBlocks().forEach(block -> byteCounts.put(block.id(), block.byteCount())));
@@ -101,9 +123,10 @@ final class ReplicaView {
                 name,
                 blockIds.size(),
                 byteCounts.values().stream().mapToLong(Long::longValue).sum(),
-                (int) blockIds.stream()
-                        .filter(blockId -> !isFullyReplicated(blockId))
-                        .count(),
+                underReplicatedRetiredCount
+                        + (int) blockIds.stream()
+                                .filter(blockId -> !isFullyReplicated(blockId))
+                                .count(),
                 (int) blockIds.stream()
                         .filter(blockId -> listAvailableReplicas(blockId).isEmpty())
                         .count(),

@@ -4,7 +4,9 @@ package io.arimadb.coordinator.maintenance;
  * The replication health of a table. A replica is available if its worker is live and has an intact copy. All
  * counts include the blocks of open transactions, which can be those of a table that does not exist yet.
  *
- * @param underReplicatedBlockCount the blocks with fewer than {@code replication_factor} available replicas
+ * @param tableName empty for the retired blocks of dropped tables
+ * @param underReplicatedBlockCount the blocks with fewer than {@code replication_factor} available replicas, including
+ *     retired ones that can be repaired
  * @param unavailableBlockCount the blocks with no available replica
  * @param uncommittedBlockCount the blocks of open transactions
  */

@@ -40,6 +40,40 @@ class RetentionTest extends MaintenanceTestBase {
         assertThat(getReplicas(blockId)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void retainedBlockIsUnderReplicatedUntilItIsRepaired(boolean isTableDropped) throws IOException {
+        startCluster(2, 2);
+        BlockId blockId = insertKeys(1, 2);
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        commit(transaction -> transaction.truncateTable(TABLE));
+        if (isTableDropped) {
+            commit(transaction -> transaction.dropTable(TABLE));
+            assertThat(getHealth()).isEmpty();
+        }
+        List<TableReplication> healthyTables = getHealth();
+
+        replaceDisk(1);
+
+        assertThat(getHealth()).containsExactly(new TableReplication(isTableDropped ? "" : TABLE, 0, 0, 1, 0, 0));
+        runRoundsUntil(() -> getHealth().equals(healthyTables));
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+    }
+
+    @Test
+    void decommissionedWorkerStaysUntilItsRetainedBlockHasMoved() throws IOException {
+        startCluster(2, 1);
+        BlockId blockId = insertKeys(1, 2);
+        int workerId = getReplicas(blockId).getFirst();
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        commit(transaction -> transaction.truncateTable(TABLE));
+
+        decommissionWorker(workerId);
+        runRoundsUntil(() -> cluster.membership.getWorkers().size() == 1);
+
+        assertThat(cluster.listBlocks(3 - workerId)).containsExactly(blockId);
+    }
+
     @Test
     void retentionEndsBeforeWorkerReachesItsLimitOfBlocks() throws IOException {
         startCluster(1, 1);
