@@ -21,7 +21,10 @@ import java.util.stream.Collectors;
 final class CompactionBackoff {
     static final Duration RETRY_DELAY = Duration.ofSeconds(10);
     static final Duration FIRST_REFUSAL_DELAY = Duration.ofMinutes(1);
-    private static final Duration MAX_REFUSAL_DELAY = Duration.ofHours(1);
+    static final Duration MAX_REFUSAL_DELAY = Duration.ofHours(1);
+
+    /** The limit where an attempt is cheap, or where the shortage ends with other work. */
+    static final Duration SHORT_REFUSAL_DELAY = Duration.ofMinutes(2);
 
     private final Ticker ticker;
     private final RandomGenerator random;
@@ -50,7 +53,7 @@ final class CompactionBackoff {
                 && table.blocksById().firstKey().compareTo(failure.lastBlockId) <= 0;
     }
 
-    void recordFailure(TableSnapshot table, boolean isRefusal) {
+    void recordFailure(TableSnapshot table, boolean isRefusal, Duration maxRefusalDelay) {
         if (table.blocksById().isEmpty()) {
             return;
         }
@@ -59,7 +62,7 @@ final class CompactionBackoff {
         long delayNanos = RETRY_DELAY.toNanos();
         if (isRefusal) {
             refusalDelay = Comparators.max(
-                    FIRST_REFUSAL_DELAY, Comparators.min(refusalDelay.multipliedBy(2), MAX_REFUSAL_DELAY));
+                    FIRST_REFUSAL_DELAY, Comparators.min(refusalDelay.multipliedBy(2), maxRefusalDelay));
             // Tables that were refused for competing for the same space then take turns.
             delayNanos = refusalDelay.toNanos() + random.nextLong(refusalDelay.toNanos() / 2);
         }

@@ -340,8 +340,14 @@ final class TableCompactor implements AutoCloseable {
             LOGGER.info("Cannot compact table {} now: {}", table, e.getMessage());
             // The rows that replace those of a truncated table need not wait.
             if (e.getCode() != ErrorCode.UNDEFINED_TABLE) {
+                boolean retriesSoon = e.getCode() == ErrorCode.OUT_OF_MEMORY
+                        || backoff.equals(failedMerges)
+                        || backoff.equals(failedRewrites);
                 // No query needs a move, and a worker whose disk refuses writes stays a member.
-                backoff.recordFailure(table, CompactionBackoff.isRefusal(e) || backoff.equals(failedMoves));
+                backoff.recordFailure(
+                        table,
+                        CompactionBackoff.isRefusal(e) || backoff.equals(failedMoves),
+                        retriesSoon ? CompactionBackoff.SHORT_REFUSAL_DELAY : CompactionBackoff.MAX_REFUSAL_DELAY);
             }
             return Optional.empty();
         }

@@ -3,6 +3,10 @@ package io.arimadb.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
+import com.google.common.reflect.Reflection;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
@@ -16,8 +20,11 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tables that are loaded meter after meter with a repeated text, which compresses far less in time order. */
 class CompactionSizeTest extends MaintenanceTestBase {
@@ -87,13 +94,49 @@ class CompactionSizeTest extends MaintenanceTestBase {
         assertThat(getTable().getBlocks()).hasSizeLessThan(16);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, OUT_OF_MEMORY", "false, OUT_OF_MEMORY", "false, DISK_FULL"})
+    void compactionResumesWithinMinutesOfALongShortage(boolean isClustering, ErrorCode code) throws IOException {
+        startCluster(1, 1, 1024);
+        if (isClustering) {
+            insertKeys(1, 5000);
+            insertKeys(1, 5000);
+        } else {
+            insertKeys(1, 100);
+            commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        }
+        AtomicBoolean hasShortage = new AtomicBoolean(true);
+        Catalog catalog = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            if (hasShortage.get() && method.getName().equals("executeOrResolve")) {
+                throw new ArimadbException(code, "injected refusal");
+            }
+            return method.invoke(cluster.catalog, arguments);
+        });
+        context = new MaintenanceContext(catalog, cluster.membership, context.directory(), context.ticker());
+        compactor = new TableCompactor(
+                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+        for (int attempt = 0; attempt < 8; attempt++) {
+            advanceClock(Duration.ofHours(2));
+            // Clustering, merges and rewrites back off separately.
+            for (int kindIndex = 0; kindIndex < 3; kindIndex++) {
+                assertThat(compactor.compactTable(getTable())).isFalse();
+            }
+        }
+
+        hasShortage.set(false);
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        advanceClock(Duration.ofMinutes(3));
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+    }
+
     @Test
     void refusalDelayDoublesUntilTheRowsAreReplaced() throws IOException {
         startCluster(1, 1);
         insertKeys(1, 2);
         CompactionBackoff backoff = new CompactionBackoff(context.ticker(), new Random(1));
         for (int factor = 1; factor <= 8; factor *= 2) {
-            backoff.recordFailure(getTable(), true);
+            backoff.recordFailure(getTable(), true, CompactionBackoff.MAX_REFUSAL_DELAY);
             Duration delay = CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(factor);
             advanceClock(delay.minusSeconds(1));
             assertThat(backoff.isDelayed(getTable())).isTrue();
@@ -101,7 +144,7 @@ class CompactionSizeTest extends MaintenanceTestBase {
             assertThat(backoff.isDelayed(getTable())).isFalse();
         }
 
-        backoff.recordFailure(getTable(), true);
+        backoff.recordFailure(getTable(), true, CompactionBackoff.MAX_REFUSAL_DELAY);
         insertKeys(3, 4);
         assertThat(backoff.isDelayed(getTable())).isTrue();
         commit(transaction -> transaction.truncateTable(TABLE));
