@@ -215,6 +215,9 @@ class FileDialectTest {
         }
         assertThat(loadIntoNewTable(file).rows()).isEqualTo(EXPECTED_ROWS);
 
+        Files.write(file, new byte[100_000], APPEND);
+        assertThat(loadIntoNewTable(file).rows()).isEqualTo(EXPECTED_ROWS);
+
         Files.writeString(file, BODY, APPEND);
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("cannot read " + file);
     }

@@ -177,6 +177,21 @@ class WorkbookTest {
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--sheet");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0, ''", "1, 4, ''", "0, 0, Provisional", "0, 4, Provisional"})
+    void ignoresMergedCellBesideTheTable(int firstRow, int column, String note) throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 0, "", "ts", "v");
+            writeRow(sheet, 1, "", "1", "2.5");
+            writeRow(sheet, 2, "", "2", "3.5");
+            sheet.value(firstRow, column, note);
+            sheet.range(firstRow, column, 2, column).merge();
+        });
+
+        assertThat(loadIntoNewTable(file).rows()).hasSize(2);
+    }
+
     @Test
     void refusesCellThatIsMergedAcrossDataRows() throws Exception {
         for (boolean isInData : List.of(false, true)) {

@@ -135,14 +135,27 @@ final class CsvFile implements InputFile {
 
     private Reader openReader(InputStream input) throws IOException {
         InputStream buffered = new BufferedInputStream(input, BUFFER_BYTES);
-        PushbackReader reader = new PushbackReader(new InputStreamReader(
-                // The JDK's decoder ignores whatever follows a member and is not another.
-                compressed ? new GzipCompressorInputStream(buffered, true) : buffered, encoding.newDecoder()));
+        PushbackReader reader = new PushbackReader(
+                new InputStreamReader(compressed ? openGzipStream(buffered) : buffered, encoding.newDecoder()));
         int first = reader.read();
         if (first >= 0 && first != BYTE_ORDER_MARK) {
             reader.unread(first);
         }
         return reader;
+    }
+
+    /** The JDK's decoder ignores whatever follows a member and is not another. Only zero bytes are padding, as for gzip. */
+    private static InputStream openGzipStream(InputStream buffered) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(buffered)
+                .setDecompressConcatenated(true)
+                .setOnMemberEnd(_ -> {
+                    do {
+                        buffered.mark(1);
+                    } while (buffered.read() == 0);
+                    buffered.reset();
+                })
+                .get();
     }
 
     private InvalidInputException createReadError(IOException cause) {

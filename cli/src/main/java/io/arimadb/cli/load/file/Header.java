@@ -10,17 +10,20 @@ import org.jspecify.annotations.Nullable;
  * The start of the table in a CSV file or a worksheet.
  *
  * @param names empty if the table has no header
+ * @param line that of the names, or 0
  */
-record Header(List<String> names, long firstDataLine) {
+record Header(List<String> names, long line, long firstDataLine) {
     /** Applies {@code options} to the first {@code rows} that are not blank, and detects what they leave open. */
     static Header find(Path path, List<Row> rows, FileOptions options) {
         Optional<Row> row = findRow(path, rows, options.headerLine);
         if (options.headerLine == null) {
             row.ifPresent(header -> checkSkippedRows(path, rows, header.number(), options.dataLine));
         }
+        long line = row.map(Row::number).orElse(0L);
         return new Header(
                 row.map(header -> header.cells().subList(0, header.getWidth())).orElse(List.of()),
-                Math.max(options.dataLine, row.map(Row::number).orElse(0L) + 1));
+                line,
+                Math.max(options.dataLine, line + 1));
     }
 
     /** A header recurs where files were concatenated. */

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
 import io.arimadb.cli.client.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +12,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +29,7 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.dhatim.fastexcel.reader.CellAddress;
 
 /**
  * What the worksheet reader cannot take from a workbook's XML itself.
@@ -39,10 +39,13 @@ import javax.xml.stream.XMLStreamReader;
  * @param sheets by the id of their relationship to the workbook
  */
 record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, SheetEntry> sheets) {
-    /** {@code mergedRanges} maps the rows of a merged cell, but for its first, to a reference such as A2:A49. */
-    record SheetEntry(String name, boolean hasIsoDates, RangeMap<Long, String> mergedRanges) {}
+    record SheetEntry(String name, boolean hasIsoDates, List<MergedRange> mergedRanges) {}
 
-    private static final Pattern CELL_RANGE = Pattern.compile("[$A-Z]+(?<first>\\d{1,9}):[$A-Z]+(?<last>\\d{1,9})");
+    /** A merged cell with a {@code reference} such as A2:A49. Rows count from 1, and columns from 0. */
+    record MergedRange(String reference, Range<Long> rows, Range<Integer> columns) {}
+
+    private static final Pattern CELL_RANGE =
+            Pattern.compile("(?<first>[A-Z]{1,3}\\d{1,9}):(?<last>[A-Z]{1,3}\\d{1,9})");
     private static final Pattern ISO_DATE_CELL = Pattern.compile("(<(\\w+:)?c\\s[^<>]*\\bt=)[\"']d[\"']");
 
     static WorkbookArchive open(Path path) throws IOException {
@@ -81,7 +84,7 @@ record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, Shee
         }
     }
 
-    RangeMap<Long, String> getMergedRanges(String sheetId) throws IOException {
+    List<MergedRange> getMergedRanges(String sheetId) throws IOException {
         SheetEntry sheet = sheets.get(sheetId);
         if (sheet == null) {
             throw new IOException("the relationship " + sheetId + " is not a worksheet");
@@ -91,17 +94,19 @@ record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, Shee
 
     private static SheetEntry scanSheet(ZipFile archive, String name) throws IOException {
         Set<String> cellTypes = new HashSet<>();
-        RangeMap<Long, String> mergedRanges = TreeRangeMap.create();
+        List<MergedRange> mergedRanges = new ArrayList<>();
         visitElements(archive, name, element -> {
             if (element.getLocalName().equals("c")) {
                 cellTypes.add(getAttribute(element, "t"));
             } else if (element.getLocalName().equals("mergeCell")) {
-                Matcher range = CELL_RANGE.matcher(getAttribute(element, "ref"));
+                Matcher range = CELL_RANGE.matcher(getAttribute(element, "ref").replace("$", ""));
                 if (range.matches()) {
-                    long firstRow = Long.parseLong(range.group("first"));
-                    long lastRow = Long.parseLong(range.group("last"));
-                    mergedRanges.put(
-                            Range.openClosed(Math.min(firstRow, lastRow), Math.max(firstRow, lastRow)), range.group());
+                    CellAddress first = new CellAddress(range.group("first"));
+                    CellAddress last = new CellAddress(range.group("last"));
+                    mergedRanges.add(new MergedRange(
+                            range.group(),
+                            Range.encloseAll(List.of(first.getRow() + 1L, last.getRow() + 1L)),
+                            Range.encloseAll(List.of(first.getColumn(), last.getColumn()))));
                 }
             }
         });

@@ -2,7 +2,9 @@ package io.arimadb.cli.load.file;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import java.io.IOException;
@@ -36,7 +38,7 @@ final class WorkbookFile implements InputFile {
     private final int firstColumn;
     private final Header header;
     private final List<Row> sample;
-    private final RangeMap<Long, String> mergedRanges;
+    private final RangeMap<Long, String> mergedRanges = TreeRangeMap.create();
     private final boolean isDate1904;
     private final List<String> notices = new ArrayList<>();
 
@@ -65,8 +67,6 @@ final class WorkbookFile implements InputFile {
             throw createReadError(e);
         }
         sheetName = openWorkbook(workbook -> chooseSheet(workbook, options.sheet));
-        mergedRanges = openWorkbook(workbook -> archive.getMergedRanges(
-                workbook.findSheet(sheetName).orElseThrow().getId()));
         isDate1904 = openWorkbook(ReadableWorkbook::isDate1904);
         List<Row> rows = openWorkbook(workbook -> readFirstRows(workbook, sheetName));
         firstColumn = rows.stream()
@@ -74,6 +74,18 @@ final class WorkbookFile implements InputFile {
                 .min()
                 .orElseThrow();
         header = Header.find(path, rows.stream().map(row -> alignRow(row, 0)).toList(), options);
+        Range<Integer> tableColumns = Range.closed(
+                firstColumn, rows.stream().mapToInt(Row::getWidth).max().orElseThrow() - 1);
+        for (WorkbookArchive.MergedRange range : openWorkbook(workbook -> archive.getMergedRanges(
+                workbook.findSheet(sheetName).orElseThrow().getId()))) {
+            // The value of a range that starts in or above the header belongs to no row.
+            if (range.columns().isConnected(tableColumns) && range.rows().lowerEndpoint() > header.line()) {
+                mergedRanges.put(
+                        Range.openClosed(
+                                range.rows().lowerEndpoint(), range.rows().upperEndpoint()),
+                        range.reference());
+            }
+        }
         sample = getDataRows(rows);
     }
 
