@@ -18,6 +18,8 @@ column. The manual promises none of these layouts, and each needs a guess that c
 
 ## The sampled check for repeated times (K16)
 
-`KeySample` examines 32 times, so the notice about a second series can be missing when few times repeat. It stays sampled: an exact
-check needs every time of the files in memory. No row or result depends on the notice. All rows are stored either way, `--replace`
+`KeySample` examines 32 times, so the notice about a second series was missing when under a tenth of the times repeated.
+`DuplicateKeyFinder` now checks every time of a load of up to 2^21 rows, and a million or more times of a larger one, in 16 MiB
+(`DuplicateKeyFinderTest`). An exact check of any size was rejected: 3 billion rows would need 24 GB on the client.
+No row or result depends on the notice. All rows are stored either way, `--replace`
 compares every row, and a fit checks every time and refuses a duplicate unless `on_duplicate` says otherwise.

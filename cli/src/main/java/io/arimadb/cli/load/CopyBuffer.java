@@ -1,9 +1,12 @@
 package io.arimadb.cli.load;
 
+import com.google.common.primitives.Longs;
 import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 
 /** Rows in the binary format of COPY, and statistics about them. */
 final class CopyBuffer {
@@ -11,6 +14,8 @@ final class CopyBuffer {
 
     private final LongSummaryStatistics keys = new LongSummaryStatistics();
     private ByteBuffer buffer = ByteBuffer.allocate(1 << 19);
+    private long[] rowKeys = new long[0];
+    private int rowCount;
     private long nullCount;
     private int lastRowPosition;
     private long nullCountBeforeLastRow;
@@ -20,11 +25,14 @@ final class CopyBuffer {
         nullCountBeforeLastRow = nullCount;
         reserveBytes(Short.BYTES).putShort((short) fieldCount);
         keys.accept(key);
+        rowKeys = Longs.ensureCapacity(rowKeys, rowCount + 1, rowCount);
+        rowKeys[rowCount++] = key;
     }
 
     /** Removes the last row, but not its key from {@link #getKeys}. */
     void removeLastRow() {
         buffer.position(lastRowPosition);
+        rowCount--;
         nullCount = nullCountBeforeLastRow;
     }
 
@@ -65,6 +73,10 @@ final class CopyBuffer {
     /** Returns the row count and the range of the keys. */
     LongSummaryStatistics getKeys() {
         return keys;
+    }
+
+    LongStream streamKeys() {
+        return Arrays.stream(rowKeys, 0, rowCount);
     }
 
     long getNullCount() {

@@ -17,9 +17,13 @@ final class KeySample {
     private final TreeMap<Long, List<Row>> rowsByHash = new TreeMap<>();
     private long maxHash = Long.MAX_VALUE;
 
+    /** An odd factor makes this a bijection, so the hash identifies the key. */
+    static long hashKey(long key) {
+        return (key ^ (key >>> 29)) * 0x9E3779B97F4A7C15L;
+    }
+
     void addRow(long key, Row row) {
-        // An odd factor makes this a bijection, so the hash identifies the key.
-        long hash = (key ^ (key >>> 29)) * 0x9E3779B97F4A7C15L;
+        long hash = hashKey(key);
         if (hash <= maxHash) {
             addRowByHash(hash, row);
         }

@@ -56,6 +56,7 @@ final class ParallelEncoder {
                 .build()) {
             encoders.forEach(encoder -> pipeline.readers.execute(() -> pipeline.splitFile(encoder)));
             Map<List<String>, KeySample> samplesByColumns = new HashMap<>();
+            DuplicateKeyFinder duplicates = new DuplicateKeyFinder();
             int remainingFileCount = encoders.size();
             while (remainingFileCount > 0) {
                 Result result = Blocking.await(pipeline.queue.take());
@@ -64,6 +65,7 @@ final class ParallelEncoder {
                 if (result.part == null) {
                     for (CopyBuffer rows : assembler.finishFile()) {
                         sink.accept(file.input(), rows);
+                        rows.streamKeys().forEach(duplicates::addKey);
                     }
                     samplesByColumns
                             .computeIfAbsent(file.columnNames(), _ -> new KeySample())
@@ -73,15 +75,22 @@ final class ParallelEncoder {
                     Optional<CopyBuffer> rows = assembler.addPart(result.part);
                     if (rows.isPresent()) {
                         sink.accept(file.input(), rows.get());
+                        rows.get().streamKeys().forEach(duplicates::addKey);
                     }
                     progress.stepBy(result.byteCount);
                 }
             }
+            boolean hasReportedRepeats = false;
             for (RowEncoder encoder : encoders) {
                 KeySample sample = samplesByColumns.remove(encoder.getFile().columnNames());
                 if (sample != null) {
-                    TimeColumnCheck.checkTimeColumn(encoder, sample);
+                    hasReportedRepeats |= TimeColumnCheck.checkTimeColumn(encoder, sample);
                 }
+            }
+            if (!hasReportedRepeats) {
+                duplicates
+                        .findDuplicateKey()
+                        .ifPresent(key -> TimeColumnCheck.reportDuplicateKey(encoders.getFirst(), key));
             }
         } finally {
             pipeline.readers.shutdownNow();

@@ -28,6 +28,10 @@ final class TimeColumnCheck {
     private static final int MAX_PERIOD_NUMBER = 300;
     private static final int MAX_LISTED_VALUE_COUNT = 5;
 
+    private static final String REPEAT_ADVICE =
+            ", but a fit needs one. If other columns are part of the time, pass --time-column, --date-columns, --period-column or"
+                    + " --time-of-day-column; if they name a series, --where; if the times are local, --time-zone";
+
     private final SourceFile file;
     private final List<String> names;
     private final int timeColumn;
@@ -45,11 +49,21 @@ final class TimeColumnCheck {
                 && sample.getGroups().stream().allMatch(rows -> parser.isStartOfDay(rows.getFirst()));
     }
 
-    /** Checks the {@code sample} of one or more files that have the same columns as that of {@code encoder}. */
-    static void checkTimeColumn(RowEncoder encoder, KeySample sample) {
+    /** Checks the {@code sample} of one or more files that have the same columns as that of {@code encoder}. Returns whether it reported repeated times. */
+    static boolean checkTimeColumn(RowEncoder encoder, KeySample sample) {
         TimeColumnCheck check = new TimeColumnCheck(encoder, sample);
         check.checkPeriodColumns();
-        RepeatedTimes.find(sample).ifPresent(check::reportRepeats);
+        Optional<RepeatedTimes> repeats = RepeatedTimes.find(sample);
+        repeats.ifPresent(check::reportRepeats);
+        return repeats.isPresent();
+    }
+
+    /** The rows can be in any of the load's files, so the notice names none. */
+    static void reportDuplicateKey(RowEncoder encoder, long key) {
+        encoder.getFile()
+                .noticeConsumer()
+                .accept("several rows have the same time, "
+                        + encoder.getTimeType().formatKey(key) + REPEAT_ADVICE);
     }
 
     /** Returns the options for a {@code cell} such as 02X that is not a number, if its column is named like periods. */
@@ -111,9 +125,7 @@ final class TimeColumnCheck {
                         + repeats.findSeriesColumn(names.size())
                                 .filter(column -> !hasPeriodName(column))
                                 .map(column -> describeSeries(repeats, column))
-                                .orElse(
-                                        ", but a fit needs one. If other columns are part of the time, pass --time-column, --date-columns, --period-column or"
-                                                + " --time-of-day-column; if they name a series, --where; if the times are local, --time-zone"));
+                                .orElse(REPEAT_ADVICE));
     }
 
     private String describeSeries(RepeatedTimes repeats, int column) {
