@@ -34,5 +34,4 @@ instead of after a timeout, and the test of cache eviction closes its series fir
 ## Cost
 
 A search that queues again repeats work on the rows, with the same results. A series that has had a step above a sixth of the budget
-keeps that room until it closes, so fewer series are admitted beside it. Queues are first-fit, so an unending stream of smaller work can
-delay a step or a series that needs most of the budget.
+keeps that room until it closes, so fewer series are admitted beside it.

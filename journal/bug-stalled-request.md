@@ -12,7 +12,7 @@ that the worker reports for the search's queue, or for the work ahead of it. A p
 request that is still computing. Activity does not end an outage, or attempts that compute and then fail would repeat for ever. An
 analysis waits at most 30 s.
 
-**Tests.** `StallTest`, `FairExecutorTest.processorTimeOfABlockedKeyStaysTheSame`.
+**Tests.** `StallTest`, `AnalysisTimeoutTest`, `FairExecutorTest.processorTimeOfABlockedKeyStaysTheSame`.
 
 **Cost.** One small call every 5 s for each attempt that runs that long. A forecast now fails in an outage of over 30 s that it used to outlast.
 

@@ -11,3 +11,6 @@ elsewhere, and its share may be rebalanced later. Each of those is correct, and 
 | A minimum hedge delay, `-Darimadb.minHedgeDelaySeconds` | Chosen. One line in `JobRun` covers every hedge, and the counts stay exact. |
 
 The property is 0 by default. It also delays the reaction to a worker that is down, so it suits only tests without faults during a job.
+
+With it, the test no longer shows that the default delays spare healthy workers. `ColdSearchScenarioTest.defaultHedgeDelaysRepeatNoWorkOfHealthyWorkers`
+requires the same exact counts with those delays, in virtual time.

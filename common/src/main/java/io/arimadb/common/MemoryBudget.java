@@ -3,10 +3,12 @@ package io.arimadb.common;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No work waits for a cache: a waiting reservation evicts what it lacks from the {@linkplain #openCacheReservation
  * caches}.
  *
+ * <p>A {@linkplain #openStepReservation step} does not starve: the steps that overtake a waiting one together leave room for it.
+ *
  * <p>A {@code user} is a key that {@code equals} compares and errors print. For a database user it is the identity, since
  * a name can be reused. The process's own work has string keys, which therefore equal no database user.
  */
@@ -46,6 +50,11 @@ public final class MemoryBudget {
 
     /** The caches that hold bytes. It is used under the lock. */
     private final Map<Reservation, LongConsumer> evictorsByCache = new LinkedHashMap<>();
+
+    /** The steps that hold bytes. It is used under the lock. */
+    private final Set<Reservation> runningSteps = new HashSet<>();
+
+    private final AtomicLong lastStepNumber = new AtomicLong();
 
     public MemoryBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -94,7 +103,7 @@ public final class MemoryBudget {
 
     /** Returns a reservation of no bytes. {@code purpose} is a constant noun phrase for errors and metrics. */
     public Reservation openReservation(Object user, String purpose) {
-        return new Reservation(user, purpose, null);
+        return new Reservation(user, purpose, null, 0);
     }
 
     /**
@@ -103,7 +112,12 @@ public final class MemoryBudget {
      * @param evictor shrinks the reservation by at least the given bytes, or to 0. A thread that waits for memory calls it
      */
     public Reservation openCacheReservation(Object user, String purpose, LongConsumer evictor) {
-        return new Reservation(user, purpose, evictor);
+        return new Reservation(user, purpose, evictor, 0);
+    }
+
+    /** As {@link #openReservation}, for work that never waits for this budget while it holds bytes, even through a peer. */
+    public Reservation openStepReservation(Object user, String purpose) {
+        return new Reservation(user, purpose, null, lastStepNumber.incrementAndGet());
     }
 
     /** Opens a reservation and calls {@link Reservation#resize}. */
@@ -114,11 +128,13 @@ public final class MemoryBudget {
     }
 
     /**
-     * As {@link #reserveBytes}, for a step that cannot be split and must run even on a small heap. It reserves at most
+     * As {@link #reserveBytes}, for a {@linkplain #openStepReservation step} that cannot be split and must run even on a small heap. It reserves at most
      * {@link #getMaxStepBytes}.
      */
     public Reservation reserveStep(Object user, String purpose, long byteCount, Duration timeout) {
-        return reserveBytes(user, purpose, Math.min(byteCount, getMaxStepBytes()), timeout);
+        Reservation reservation = openStepReservation(user, purpose);
+        reservation.resize(Math.min(byteCount, getMaxStepBytes()), timeout);
+        return reservation;
     }
 
     /** Returns the size of a step that has room while half of the budget is held by others. */
@@ -159,6 +175,8 @@ public final class MemoryBudget {
             try {
                 do {
                     var _ = granted.awaitNanos(Math.min(getRemainingNanos(), EVICTION_INTERVAL_NANOS));
+                    // An earlier step may have stopped waiting, which releases nothing.
+                    isGranted = isGranted || reservation.resizeInTurn(requestedBytes);
                     evictCaches();
                 } while (!isGranted && getRemainingNanos() > 0);
             } catch (InterruptedException e) {
@@ -173,7 +191,7 @@ public final class MemoryBudget {
         }
 
         void observeRelease(Reservation other, long releasedBytes) {
-            if (!isGranted && reservation.resizeWithin(requestedBytes, getShareBytes(reservation.user))) {
+            if (!isGranted && reservation.resizeInTurn(requestedBytes)) {
                 isGranted = true;
                 granted.signal();
             } else if (other.user.equals(reservation.user)
@@ -213,6 +231,31 @@ public final class MemoryBudget {
             }
         }
 
+        /**
+         * Returns whether this waiter would have to wait for later steps if {@code laterStep} took {@code byteCount}. It is false
+         * while the end of all steps would not suffice.
+         */
+        boolean isDelayedBy(Reservation laterStep, long byteCount) {
+            if (isGranted || reservation.stepNumber == 0 || reservation.stepNumber >= laterStep.stepNumber) {
+                return false;
+            }
+            long slackBytes = evictorsByCache.keySet().stream()
+                            .mapToLong(Reservation::getByteCount)
+                            .sum()
+                    - getMissingBytes();
+            long laterBytes = weighBytes(laterStep, byteCount);
+            for (Reservation step : runningSteps) {
+                slackBytes += weighBytes(step, step.heldBytes);
+                laterBytes += step.stepNumber > reservation.stepNumber ? weighBytes(step, step.heldBytes) : 0;
+            }
+            return slackBytes >= 0 && laterBytes > slackBytes;
+        }
+
+        /** Returns what {@code byteCount} of {@code other} adds to {@link #getMissingBytes}. */
+        private long weighBytes(Reservation other, long byteCount) {
+            return other.user.equals(reservation.user) ? byteCount / 2 * 3 : byteCount;
+        }
+
         /** Returns how many bytes other users must release before the request fits the share. */
         private long getMissingBytes() {
             long userBytes = getUserBytes(reservation.user);
@@ -226,9 +269,14 @@ public final class MemoryBudget {
         private final Object user;
         private final String purpose;
         private final @Nullable LongConsumer evictor;
+
+        /** Orders the steps by arrival, and is 0 for other work. */
+        private final long stepNumber;
+
         private volatile long heldBytes;
 
-        private Reservation(Object user, String purpose, @Nullable LongConsumer evictor) {
+        private Reservation(Object user, String purpose, @Nullable LongConsumer evictor, long stepNumber) {
+            this.stepNumber = stepNumber;
             this.evictor = evictor;
             this.user = user;
             this.purpose = purpose;
@@ -257,7 +305,7 @@ public final class MemoryBudget {
         public void resize(long byteCount, Duration timeout, LongSupplier progressNanos) {
             lock.lock();
             try {
-                if (!resizeWithin(byteCount, getShareBytes(user))
+                if (!resizeInTurn(byteCount)
                         && (byteCount > getMaxShareBytes()
                                 || !new Waiter(this, byteCount, timeout, progressNanos).waitForGrant())) {
                     throw createRefusal(byteCount);
@@ -269,7 +317,12 @@ public final class MemoryBudget {
 
         /** As {@link #resize}, but returns false instead of waiting, so that the caller can first release what it holds. */
         public boolean tryResizeInShare(long byteCount) {
-            return tryResizeWithin(byteCount, () -> getShareBytes(user));
+            lock.lock();
+            try {
+                return resizeInTurn(byteCount);
+            } finally {
+                lock.unlock();
+            }
         }
 
         /** Returns false instead of waiting. It fills only half of the share, which leaves the rest to {@link #resize}. */
@@ -314,6 +367,14 @@ public final class MemoryBudget {
             }
         }
 
+        private boolean resizeInTurn(long byteCount) {
+            long shareBytes = getShareBytes(user);
+            boolean startsStep =
+                    stepNumber > 0 && heldBytes == 0 && byteCount > 0 && byteCount <= shareBytes - getUserBytes(user);
+            return !(startsStep && waiters.stream().anyMatch(waiter -> waiter.isDelayedBy(this, byteCount)))
+                    && resizeWithin(byteCount, shareBytes);
+        }
+
         private boolean resizeWithin(long byteCount, long maxUserBytes) {
             long addedBytes = byteCount - heldBytes;
             if (addedBytes > 0 && addedBytes > maxUserBytes - getUserBytes(user)) {
@@ -325,6 +386,9 @@ public final class MemoryBudget {
             bytesByUser.remove(user, 0L);
             if (evictor != null) {
                 evictorsByCache.compute(this, (_, _) -> byteCount > 0 ? evictor : null);
+            }
+            if (stepNumber > 0) {
+                var _ = byteCount > 0 ? runningSteps.add(this) : runningSteps.remove(this);
             }
             if (addedBytes < 0) {
                 waiters.forEach(waiter -> waiter.observeRelease(this, -addedBytes));

@@ -2,6 +2,8 @@ package io.arimadb.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.MemoryBudget.Reservation;
 import java.time.Duration;
@@ -73,6 +75,31 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void laterStepsLeaveRoomForAWaitingStep() {
+        Reservation running = budget.reserveStep("ann", "a pass", 30 * MIB, Duration.ZERO);
+        Reservation alsoRunning = budget.reserveStep("bob", "a pass", 20 * MIB, Duration.ZERO);
+        CompletableFuture<Reservation> large = startWaitingStep(30 * MIB);
+
+        assertThat(countStepsThatStart()).isEqualTo(9);
+        running.close();
+        assertThat(countStepsThatStart()).isEqualTo(2);
+        alsoRunning.close();
+
+        assertThat(large.join().getByteCount()).isEqualTo(30 * MIB);
+    }
+
+    @Test
+    void stepThatWaitsForASessionDelaysNoOtherStep() {
+        Reservation cursor = budget.reserveBytes("ann", "a scan", 50 * MIB, Duration.ZERO);
+        CompletableFuture<Reservation> large = startWaitingStep(30 * MIB);
+
+        budget.reserveStep("bob", "a pass", 20 * MIB, Duration.ZERO).close();
+        cursor.close();
+
+        assertThat(large.join().getByteCount()).isEqualTo(30 * MIB);
+    }
+
+    @Test
     void waiterEvictsWhatItLacksFromACache() {
         BudgetedCache cache = new BudgetedCache(budget, "summaries", 30 * MIB);
         for (int key = 0; key < 5; key++) {
@@ -101,5 +128,21 @@ class MemoryBudgetTest {
         assertThatThrownBy(() -> budget.reserveBytes("ann", "a scan", 61 * MIB, LONG_TIMEOUT))
                 .isInstanceOfSatisfying(
                         ArimadbException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+    }
+
+    private CompletableFuture<Reservation> startWaitingStep(long byteCount) {
+        var step = CompletableFuture.supplyAsync(
+                () -> budget.reserveStep("carl", "a pass", byteCount, LONG_TIMEOUT), Thread::startVirtualThread);
+        await().atMost(Duration.ofMinutes(2)).until(() -> budget.getWaitingCount() == 1);
+        return step;
+    }
+
+    /** Starts steps of 4 MiB, each of a new user, until one would have to wait. */
+    private int countStepsThatStart() {
+        int stepCount = 0;
+        while (catchThrowable(() -> budget.reserveStep(new Object(), "a pass", 4 * MIB, Duration.ZERO)) == null) {
+            stepCount++;
+        }
+        return stepCount;
     }
 }

@@ -7,15 +7,19 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.MemoryBudget.Reservation;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Accounts for what all open series hold until they are closed, and keeps one invariant: <em>the held bytes leave room for
@@ -27,11 +31,11 @@ final class SeriesLedger {
     private final BudgetedCache cache;
     private final KeyedSemaphore<UserIdentity> admissionQueues = new KeyedSemaphore<>(1);
     private final Set<Account> accounts = new HashSet<>();
+    private final SequencedSet<Admission> queuedAdmissions = new LinkedHashSet<>();
     private final Map<Object, Statistic> statistics = new HashMap<>();
     private final AtomicInteger runningStepCount = new AtomicInteger();
     private volatile long lastProgressNanos = System.nanoTime();
-    /** Counts each statistic once. */
-    private long heldBytes;
+    private long lastArrivalNumber;
 
     /** What a series needs: {@code heldBytes} until it is closed, and room for a step of {@code stepBytes}. */
     record Demand(long heldBytes, long stepBytes) {
@@ -63,6 +67,7 @@ final class SeriesLedger {
         final Reservation reservation;
 
         private final UserIdentity owner;
+        private final long arrivalNumber;
         private final List<Statistic> statistics = new ArrayList<>();
         /** Its chunks' records and statistics, as if it shared none. */
         private long usedBytes;
@@ -73,9 +78,52 @@ final class SeriesLedger {
 
         private long stepBytes;
 
-        private Account(UserIdentity owner, Reservation reservation) {
+        private Account(UserIdentity owner, Reservation reservation, long arrivalNumber) {
+            this.arrivalNumber = arrivalNumber;
             this.owner = owner;
             this.reservation = reservation;
+        }
+    }
+
+    /** A series' position in the queue, until it is admitted or closed. */
+    final class Admission implements AutoCloseable {
+        private final Account account;
+        private final boolean isRequeued;
+
+        private Admission(Account account, boolean isRequeued) {
+            this.account = account;
+            this.isRequeued = isRequeued;
+        }
+
+        /**
+         * Admits the series if its demand fits, and if all that have overtaken the first in the queue still leave room for that
+         * one. A new series may fill half of what other owners have left, so that admitted series can grow, and a requeued one
+         * may take what a growing one may. The caller must then resize the account's reservation to the demand.
+         */
+        Optional<Account> tryOpenAccount() {
+            synchronized (SeriesLedger.this) {
+                Admission first = queuedAdmissions.getFirst();
+                List<Account> laterAccounts = Stream.concat(accounts.stream(), Stream.of(account))
+                        .filter(other -> other.arrivalNumber > first.account.arrivalNumber)
+                        .toList();
+                if (!fitsBeside(accounts) || !first.fitsBeside(laterAccounts)) {
+                    return Optional.empty();
+                }
+                accounts.add(account);
+                close();
+                return Optional.of(account);
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (SeriesLedger.this) {
+                queuedAdmissions.remove(this);
+            }
+        }
+
+        private boolean fitsBeside(Collection<Account> openAccounts) {
+            return canGrow(openAccounts, account, account.ownBytes, account.stepBytes, !isRequeued);
         }
     }
 
@@ -113,23 +161,15 @@ final class SeriesLedger {
         return budget.getCapacityBytes() / 16 * 15 - Math.ceilDiv(stepBytes, 2) * 3;
     }
 
-    /**
-     * Admits a series if {@code demand} fits. A new one may fill half of what other owners have left, so that admitted
-     * series can grow, and one that {@code isRequeued} may take what a growing one may. The caller must then resize the
-     * account's reservation to the demand.
-     */
-    synchronized Optional<Account> openAccount(UserIdentity owner, long chunkBytes, Demand demand, boolean isRequeued) {
-        Account account = new Account(owner, openReservation(owner));
-        if (!canGrow(account, demand.heldBytes, demand.stepBytes, !isRequeued)) {
-            return Optional.empty();
-        }
+    synchronized Admission queueAdmission(UserIdentity owner, long chunkBytes, Demand demand, boolean isRequeued) {
+        Account account = new Account(owner, openReservation(owner), ++lastArrivalNumber);
         account.usedBytes = chunkBytes;
         account.spareBytes = demand.heldBytes - chunkBytes;
         account.ownBytes = demand.heldBytes;
         account.stepBytes = demand.stepBytes;
-        heldBytes += demand.heldBytes;
-        accounts.add(account);
-        return Optional.of(account);
+        Admission admission = new Admission(account, isRequeued);
+        queuedAdmissions.add(admission);
+        return admission;
     }
 
     /**
@@ -144,7 +184,7 @@ final class SeriesLedger {
         long paidBytes = Math.min(account.spareBytes, byteCount);
         long addedBytes = (statistic == null ? byteCount : 0) - paidBytes;
         if (!accounts.contains(account)
-                || (addedBytes > 0 && !canGrow(account, addedBytes, account.stepBytes, false))) {
+                || (addedBytes > 0 && !canGrow(accounts, account, addedBytes, account.stepBytes, false))) {
             return Optional.empty();
         }
         if (statistic == null) {
@@ -158,7 +198,6 @@ final class SeriesLedger {
         account.spareBytes -= paidBytes;
         account.ownBytes -= paidBytes;
         account.reservation.shrinkTo(account.ownBytes);
-        heldBytes += addedBytes;
         return Optional.of(statistic);
     }
 
@@ -172,8 +211,8 @@ final class SeriesLedger {
 
     /** Keeps room for a step of {@code byteCount} until {@code account} is closed, if the held bytes allow it. */
     synchronized boolean allowStep(Account account, long byteCount) {
-        boolean isAllowed =
-                byteCount <= Math.max(account.stepBytes, getMaxStepBytes()) || canGrow(account, 0, byteCount, false);
+        boolean isAllowed = byteCount <= Math.max(account.stepBytes, getMaxStepBytes())
+                || canGrow(accounts, account, 0, byteCount, false);
         if (isAllowed) {
             account.stepBytes = Math.max(account.stepBytes, byteCount);
         }
@@ -189,12 +228,10 @@ final class SeriesLedger {
             for (Statistic statistic : account.statistics) {
                 if (--statistic.holderCount == 0) {
                     statistics.remove(statistic.key);
-                    heldBytes -= statistic.byteCount;
                     statistic.reservation.close();
                 }
             }
             account.statistics.clear();
-            heldBytes -= account.ownBytes;
             account.reservation.close();
             lastProgressNanos = System.nanoTime();
         }
@@ -231,27 +268,32 @@ final class SeriesLedger {
      * Returns whether the invariant still holds after the addition, and the owner stays within a share of what the others
      * have left. An owner's only admitted series may take all of that.
      */
-    private boolean canGrow(Account account, long addedBytes, long stepBytes, boolean isNew) {
-        long largestStepBytes = Math.max(stepBytes, getMaxStepBytes());
-        long ownerBytes = 0;
-        int otherCount = 0;
-        int ownerCount = 0;
-        Set<Statistic> ownerStatistics = new HashSet<>();
-        for (Account other : accounts) {
-            largestStepBytes = Math.max(largestStepBytes, other.stepBytes);
-            otherCount += other == account ? 0 : 1;
-            if (other.owner.equals(account.owner)) {
-                ownerCount += other == account ? 0 : 1;
-                ownerBytes += other.ownBytes;
-                ownerStatistics.addAll(other.statistics);
-            }
+    private boolean canGrow(
+            Collection<Account> openAccounts, Account account, long addedBytes, long stepBytes, boolean isNew) {
+        long totalBytes = sumHeldBytes(openAccounts);
+        if (openAccounts.stream().allMatch(account::equals)) {
+            return totalBytes + addedBytes <= getMaxHeldBytes(stepBytes);
         }
-        if (otherCount == 0) {
-            return heldBytes + addedBytes <= getMaxHeldBytes(stepBytes);
-        }
-        ownerBytes += ownerStatistics.stream().mapToLong(held -> held.byteCount).sum();
-        long availableBytes = getBytesBesideStep(largestStepBytes) - (heldBytes - ownerBytes);
-        long shareBytes = isNew ? availableBytes / 2 : ownerCount > 0 ? availableBytes / 3 * 2 : availableBytes;
+        long largestStepBytes = openAccounts.stream()
+                .mapToLong(other -> other.stepBytes)
+                .reduce(Math.max(stepBytes, getMaxStepBytes()), Math::max);
+        List<Account> ownerAccounts = openAccounts.stream()
+                .filter(other -> other.owner.equals(account.owner))
+                .toList();
+        boolean isOwnersOnlySeries = ownerAccounts.stream().allMatch(account::equals);
+        long ownerBytes = sumHeldBytes(ownerAccounts);
+        long availableBytes = getBytesBesideStep(largestStepBytes) - (totalBytes - ownerBytes);
+        long shareBytes = isNew ? availableBytes / 2 : isOwnersOnlySeries ? availableBytes : availableBytes / 3 * 2;
         return ownerBytes + addedBytes <= (addedBytes == 0 ? availableBytes : shareBytes);
+    }
+
+    /** Counts each statistic once. */
+    private static long sumHeldBytes(Collection<Account> holders) {
+        return holders.stream().mapToLong(holder -> holder.ownBytes).sum()
+                + holders.stream()
+                        .flatMap(holder -> holder.statistics.stream())
+                        .distinct()
+                        .mapToLong(statistic -> statistic.byteCount)
+                        .sum();
     }
 }

@@ -101,10 +101,14 @@ final class SeriesMemory implements AutoCloseable {
         boolean isRequeued = !unmet.equals(Demand.NONE);
         Demand demand = new Demand(Math.max(chunkBytes, isRequeued ? grownBytes : expectedBytes), unmet.stepBytes());
         Semaphore queue = isRequeued ? new Semaphore(1) : ledger.getAdmissionQueue(owner);
-        Supplier<Optional<Account>> admission = () -> ledger.openAccount(owner, chunkBytes, demand, isRequeued);
         boolean isQueued = queue.availablePermits() == 0;
-        Supplier<Account> turn = () -> Blocking.callWithPermit(
-                queue, () -> admission.get().orElseGet(() -> callWhileWaiting(() -> pollAdmission(admission, demand))));
+        Supplier<Account> turn = () -> Blocking.callWithPermit(queue, () -> {
+            try (SeriesLedger.Admission admission = ledger.queueAdmission(owner, chunkBytes, demand, isRequeued)) {
+                return admission
+                        .tryOpenAccount()
+                        .orElseGet(() -> callWhileWaiting(() -> pollAdmission(admission, demand)));
+            }
+        });
         Account admitted = isQueued ? callWhileWaiting(turn) : turn.get();
         account = admitted;
         waitForHeldBytes(admitted.reservation, demand.heldBytes());
@@ -162,7 +166,7 @@ final class SeriesMemory implements AutoCloseable {
         if (byteCount <= budget.getMaxShareBytes() && !ledger.allowStep(admitted, byteCount)) {
             throw createRefusal(ledger.getDemand(admitted).combineWith(new Demand(0, byteCount)));
         }
-        try (Reservation reservation = budget.openReservation(new ShareKey(owner, "passes"), purpose)) {
+        try (Reservation reservation = budget.openStepReservation(new ShareKey(owner, "passes"), purpose)) {
             waitForBytes(reservation, byteCount);
             addActivity(0, 1);
             try {
@@ -181,11 +185,11 @@ final class SeriesMemory implements AutoCloseable {
         smallStepPeak.close();
     }
 
-    private Account pollAdmission(Supplier<Optional<Account>> admission, Demand demand) {
+    private Account pollAdmission(SeriesLedger.Admission admission, Demand demand) {
         long startNanos = System.nanoTime();
         while (true) {
             Blocking.sleep(ADMISSION_POLL_INTERVAL);
-            Optional<Account> admitted = admission.get();
+            Optional<Account> admitted = admission.tryOpenAccount();
             if (admitted.isPresent()) {
                 return admitted.get();
             }

@@ -64,6 +64,20 @@ class SeriesMemoryTest {
     }
 
     @Test
+    void laterSeriesLeaveRoomForAQueuedOne() {
+        SeriesMemory running = admitSeries("ann", LONG_ROW_COUNT);
+        CompletableFuture<SeriesMemory> large = startAdmission("bob", 0, new Demand(110 * MIB, 0));
+
+        admitSeries("carl", 50_000);
+        CompletableFuture<?> later = startAdmission("dora", LONG_ROW_COUNT);
+        assertThat(later).isNotDone();
+        running.close();
+
+        large.join().close();
+        later.join();
+    }
+
+    @Test
     void stepRunsWhileHeldMemoryIsFull() {
         SeriesMemory memory = createMemory("ann");
         memory.getStatistic(createVersion(1), new Key(budget.getMaxShareBytes()), () -> 1);
@@ -261,12 +275,17 @@ class SeriesMemoryTest {
         assertThat(memory.findUnmetDemand()).isEmpty();
     }
 
-    /** Returns once the series is queued or admitted. */
     private CompletableFuture<?> startAdmission(String owner, long rowCount) {
+        return startAdmission(owner, rowCount, Demand.NONE);
+    }
+
+    /** Returns once the series is queued or admitted. */
+    private CompletableFuture<SeriesMemory> startAdmission(String owner, long rowCount, Demand unmet) {
         CompletableFuture<Boolean> queued = new CompletableFuture<>();
-        CompletableFuture<?> admission = CompletableFuture.runAsync(
-                () -> createMemory(owner, _ -> queued.complete(true)).waitForAdmission(rowCount, 1, Demand.NONE),
-                Thread::startVirtualThread);
+        SeriesMemory memory = createMemory(owner, _ -> queued.complete(true));
+        CompletableFuture<SeriesMemory> admission = CompletableFuture.runAsync(
+                        () -> memory.waitForAdmission(rowCount, 1, unmet), Thread::startVirtualThread)
+                .thenApply(_ -> memory);
         CompletableFuture.anyOf(queued, admission).join();
         return admission;
     }

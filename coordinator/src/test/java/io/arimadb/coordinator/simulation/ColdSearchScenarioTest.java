@@ -37,6 +37,23 @@ class ColdSearchScenarioTest {
         assertThat(earlyBlockCount).isLessThan(cluster.blockContents.size() / 2);
     }
 
+    /** {@code ClusteredSearchTest} counts the same work on real processes, where it needs a minimum hedge delay. */
+    @Test
+    void defaultHedgeDelaysRepeatNoWorkOfHealthyWorkers() {
+        cluster.workers.forEach(worker -> worker.chunks.spareCapacity = 0);
+        SimulatedTable.Insert load = writes.drawLoad(true);
+
+        waitForCompletion(startSearch(load));
+        cluster.loop.runFor(Duration.ofMinutes(1));
+
+        int chunkCount = table.getSnapshot().blocksById().size();
+        assertThat(cluster.blockContents).hasSize(load.blocks().size() + chunkCount);
+        assertThat(cluster.workers.stream()
+                        .mapToLong(worker -> worker.chunks.builtChunkCount)
+                        .sum())
+                .isEqualTo(chunkCount);
+    }
+
     @Test
     void loadInTimeOrderIsSearchedWithoutASort() {
         List<Rows> blocks = Lists.partition(

@@ -175,6 +175,15 @@ class LoadCommandTest {
         assertThat(readValues("load_absent")).containsExactly(1.0, 2.0);
     }
 
+    @Test
+    void correctionRefusesToDeleteValuesOfAbsentColumn() throws Exception {
+        String options = "--table load_absent_corrected --replace --series-columns feeder";
+        loadFiles(options, "ts,feeder,mw,temperature\n1,a,1,\n2,a,2,20.5\n").checkSuccess();
+        loadFiles(options, "ts,feeder,mw\n1,a,3\n").checkSuccess();
+        assertRefusal(loadFiles(options, "ts,feeder,mw\n2,a,4\n"), "\"20.5\" in column \"temperature\"");
+        assertThat(readValues("load_absent_corrected")).containsExactly(3.0, 2.0);
+    }
+
     /** The second case has more runs than a DELETE takes ranges. */
     @ParameterizedTest
     @CsvSource({"8000, 4", "25000, 3"})

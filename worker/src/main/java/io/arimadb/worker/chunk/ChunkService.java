@@ -164,7 +164,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void processChunks(ProcessChunksRequest request, StreamObserver<ProcessChunksResponse> observer) {
         // The reservation lasts until the response is serialized.
-        try (MemoryBudget.Reservation reservation = budget.openReservation(request.getQueueKey(), "a pass")) {
+        try (MemoryBudget.Reservation reservation = budget.openStepReservation(request.getQueueKey(), "a pass")) {
             RpcCalls.respondInterruptibly(
                     observer,
                     () -> partialSums
