@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.sql.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
 import com.google.common.primitives.Doubles;
@@ -16,12 +17,14 @@ import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.sql.type.DateTimes;
 import io.arimadb.sql.type.PgType;
 import io.arimadb.sql.type.TextValues;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +138,9 @@ final class RowEncoder {
             @Override
             public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
                 part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row)));
+                ZoneId zone = requireNonNull(keyParser).getTimeParser().getZone();
+                part.keyOrder.addToWindow(
+                        row, DateTimes.toEpochMicros(localTime.atZone(zone).toInstant()));
             }
         };
         Consumer<Row> keyReader = keyParser != null

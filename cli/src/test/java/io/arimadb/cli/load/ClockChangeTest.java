@@ -242,7 +242,7 @@ class ClockChangeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Europe/Berlin, 2024-03-31", "Europe/Berlin, 2024-10-27"})
+    @CsvSource({"Europe/Berlin, 2024-03-31", "Europe/Berlin, 2024-10-27", "America/Santiago, 2024-09-08"})
     void refusesMidnightThatEndsDayOfClockChange(ZoneId zone, LocalDate date) throws Exception {
         ZonedDateTime firstTime = date.atStartOfDay(zone).plusHours(1);
         List<String> lines = new ArrayList<>();
