@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** Detects the formats of a file's dates and numbers, and refuses ambiguous ones. */
 final class FormatDetector {
     private static final Pattern HUNDREDS = Pattern.compile("-?[1-9]\\d{2}");
+    private static final Pattern UNGROUPED_INTEGER = Pattern.compile("-?[1-9]\\d{0,2}");
 
     private FormatDetector() {}
 
@@ -171,11 +172,12 @@ final class FormatDetector {
     private static void checkAssumedSeparator(SourceFile file, int column, DecimalSeparator assumed) {
         List<String> values =
                 file.getTextForms(column).stream().filter(assumed::accepts).toList();
+        Pattern integer = file.input().hasVaryingSeparator() ? UNGROUPED_INTEGER : HUNDREDS;
         Optional<String> decimal = findValueWith(values, assumed);
         Optional<String> ambiguous = findValueWith(values, assumed.getOpposite())
                 .or(() -> decimal.filter(
                         _ -> file.input().findConventionalSeparator().isEmpty()
-                                || values.stream().anyMatch(HUNDREDS.asMatchPredicate())));
+                                || values.stream().anyMatch(integer.asMatchPredicate())));
         if (ambiguous.isPresent()) {
             throw createSeparatorError(file, column, ambiguous.get());
         }

@@ -111,6 +111,22 @@ class AmbiguousInputTest {
                 .containsExactly("2024-" + month + "-05|1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"'\t', 1.234, 87, comma", "|, 1.234, 7, comma", ";, '1,234', 87, point"})
+    void refusesThreeDecimalsBesideSmallInteger(String delimiter, String number, String integer, String separator)
+            throws Exception {
+        Path file = writeFile("ts_v\n1_%s\n2_%s\n".formatted(number, integer).replace("_", delimiter));
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 2", "decimals or thousands");
+        assertThat(loadIntoNewTable(file, "--decimal-separator=" + separator).rows())
+                .containsExactly("1|1234", "2|" + integer);
+    }
+
+    @Test
+    void readsThreeDecimalsBesideSmallIntegerBetweenCommas() throws Exception {
+        assertThat(loadIntoNewTable(writeFile("ts,v\n1,1.234\n2,87\n")).rows()).containsExactly("1|1.234", "2|87");
+    }
+
     private static TableSchema createSchema(String valueColumn) {
         return TableSchema.of(
                 List.of(new Column("ts", ColumnType.TIMESTAMP), new Column(valueColumn, ColumnType.DOUBLE_PRECISION)),

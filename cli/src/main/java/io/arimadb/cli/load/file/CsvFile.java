@@ -69,6 +69,11 @@ final class CsvFile implements InputFile {
     }
 
     @Override
+    public boolean hasVaryingSeparator() {
+        return delimiter != ',';
+    }
+
+    @Override
     public String describeLocation(Row row) {
         return path + ", line " + row.number();
     }

@@ -52,6 +52,11 @@ public interface InputFile {
     /** Returns the decimal separator that files of this dialect normally use, if there is one. */
     Optional<DecimalSeparator> findConventionalSeparator();
 
+    /** Returns whether the dialect is also written with its conventional decimal separator between thousands. */
+    default boolean hasVaryingSeparator() {
+        return false;
+    }
+
     /** Returns the day that has the serial number 0. */
     default LocalDate getSerialEpoch() {
         return LocalDate.of(1899, 12, 30);
