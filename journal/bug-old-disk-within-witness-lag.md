@@ -21,8 +21,7 @@ rows does, and its cost does not grow with the cluster.
 **Cost.** A commit takes one more round trip, and waits up to 50 ms for the slowest of three coordinators. While one is down, it
 takes two fsyncs on a worker, and fails with 40003 if fewer than W workers answer. A coordinator that restarts while another is
 down waits for N - W + 1 workers, dead ones that were never decommissioned included. The added
-latency was not measured. Not covered: a cluster without workers, a single coordinator, commits that only workers unknown to the
-old disk have saved, and the leader's own records, whose work it repeats.
+latency was not measured. [Further gaps](bug-rollback-without-witness.md) were closed later.
 
 **Other options.** A majority of workers on both sides tolerates more dead workers at a restart, but needs 500 fsyncs per commit
 with 1,000 workers, and stops commits that `replication_factor` workers should allow. Requiring all coordinators gives up the

@@ -15,6 +15,12 @@ for no log that ends before a witnessed position.
 
 **Cost.** After `--accept-loss`, the other coordinators elect no leader until the recovered one runs, or another is recovered.
 
-**Limit.** A recovery that reaches no worker leaves no such witness, and tells the operator to start the recovered coordinator first.
-Refusing it would lose the models and users of a cluster whose workers are all gone.
-`UnwitnessedRecoveryTest` shows this as an expected failure.
+**Without a witness.** A recovery that reaches no worker is known only to the recovered coordinator. The others hold what they would hold had it
+been destroyed, so they must continue, and refusing such a recovery would lose the models of a cluster whose workers are all gone. The recovery yields
+instead. It is admitted only once a majority has answered, and a coordinator with a record that is newer than the recovery does not answer
+(`RecoveryGuard`). The operator then empties the recovered directory, or recovers again.
+
+Only clocks can order the two. If another coordinator's clock is ahead by more than the time between its stop and the recovery, the recovery must be
+repeated. If it is behind, its commits within that difference after the recovery can still be overwritten.
+
+`UnwitnessedRecoveryTest` expected the others to wait, which is impossible. It now expects their commits to survive, and failed before the fix.

@@ -1,16 +1,32 @@
-# A rollback that no worker has witnessed goes unnoticed
+# A rollback that no known worker had witnessed went unnoticed
 
-Open. What remains of `consensus_old_disk_within_witness_lag.py`, which passes; found by a model while it
-[fixed that case](bug-old-disk-within-witness-lag.md).
+What remained of `consensus_old_disk_within_witness_lag.py`. Models found these by reading, while and after
+[that case was fixed](bug-old-disk-within-witness-lag.md). Each row has a test in `WitnessedCommitTest`.
 
-**How it shows.** A coordinator starts on an old copy of its disk, and serves without the latest acknowledged commits, in three
-situations.
+**How it showed.** A coordinator started on an old copy of its disk, and served without commits that clients had seen.
 
-| Situation | Cause | Attempts |
+| Cause | Fix | Cost |
 |---|---|---|
-| The cluster has no worker, and the coordinator with the commit is down | The two others hold exactly what they would hold had the third been destroyed before the commit, and then they must continue. Such a cluster has no rows, so only users and empty tables are at stake. | No fix keeps the tolerance of one failure. |
-| Only workers that joined after the disk was copied have saved the position, and none reaches a coordinator before the election | The old disk does not know that it must wait for them. | Not attempted. |
-| A single coordinator, whose workers are unreachable at its start or up to a second behind | Its commits do not wait for workers, and its start waits at most 5 s. | Not attempted. Witnessing would make every commit and every start depend on the workers. |
+| The old disk listed no worker, so its survey was complete at once. | Such a survey is never complete. We had thought this impossible, since it gives up the tolerance of one failure, but progress is promised only with workers. | Without workers, a restart needs the missing coordinator. |
+| Only workers that joined after the copy had saved the position. | Until a change of the workers is confirmed, a commit needs a quorum of the earlier workers too. The coordinator with the latest log does the survey. | While a coordinator is down, new workers cannot replace the old ones if fewer than W of those run. |
+| Workers saved a position just after the old disk had surveyed them. | A majority must still have the commit after the workers have saved it. | One more round trip while a coordinator is down. |
+| A commit was readable before it was witnessed, for example to a client that checks after `40003`. | A read confirms the last client commit first. Coordinators exchange and save the last confirmed index (`disk-history` format 3). | One status message to each peer per commit. While a commit cannot be confirmed, reads and logins fail too. |
+| A single coordinator's commits did not wait for workers. | They wait for `replication_factor` workers, or for all that answer. | Two fsyncs on those workers per commit, and 5 s when one stops answering. |
+| A single coordinator waited at most 5 s for its workers at a start. | Its commits wait for all but `replication_factor` - 1. | If more are gone for good, they must be decommissioned after a restart. |
 
-**Test.** `WitnessedCommitTest.oldDiskLosesNoCommitInAClusterWithoutWorkers` and `singleCoordinatorHasEachCommitWitnessed`, which are
-expected to fail. The second situation has no test.
+**Open: a single coordinator whose witnesses are all unreachable.** Its old disk is the loss of all coordinators, so the commits are gone in any case.
+The question is only whether that is reported before a witness returns. No fix keeps the other promises:
+
+- Reads show the old catalog. The coordinator cannot tell this from a crash with an intact disk, after which a complete fit must be readable and an
+  unfinished one must show that it waits for workers. We built a start that refused all statements. `CrashLoopTest` then failed, since it could not read
+  the fit's status, and an operator could neither list nor decommission the dead workers. We kept the refusal for commits only.
+- A commit made while fewer than `replication_factor` workers ran can escape the survey. Take workers X and Y and two replicas. While Y is down, a search
+  must be accepted, and only X can witness it. The coordinator then starts on an old disk, with X down and Y up. It and Y hold what they would hold had
+  the search never been submitted, and then they must serve, since one lost worker is tolerated. No write of rows is such a commit.
+
+`WitnessedCommitTest.singleCoordinatorAnswersNoReadFromAnOldDisk` is expected to fail.
+
+The leader's own records, such as a fit's outcome, are still readable unconfirmed. After a rollback the fit runs again, with the same result.
+
+**Changed tests.** The test without workers expected a commit on coordinators that cannot have it. It now expects no leader, and the commit once
+its holder returns. The Raft tests' cluster has a worker that reports no position, so that they still restart a majority and stage unnoticed rollbacks.

@@ -21,6 +21,14 @@ public interface Catalog {
     CatalogState read();
 
     /**
+     * As {@link #read}, but the state may include commits that one old disk could still undo, so it is not for clients. It needs no
+     * worker.
+     */
+    default CatalogState readUnconfirmed() {
+        return read();
+    }
+
+    /**
      * Returns this coordinator's latest state without waiting. It holds only committed commands, but may lag, and is
      * {@link CatalogState#EMPTY} at startup.
      */

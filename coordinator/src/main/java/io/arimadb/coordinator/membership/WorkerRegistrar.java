@@ -35,7 +35,7 @@ record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory d
     private static final int SOCKET_TIMEOUT_MILLIS = 3000;
 
     JoinClusterResponse registerWorker(JoinClusterRequest request) {
-        CatalogState state = catalog.read();
+        CatalogState state = catalog.readUnconfirmed();
         checkClusterId(state, request);
         NodeAddress address = NodeAddress.parse(request.getAddress());
         // Derived rather than random, so that a repeated request finds the registration that it has made.

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * SURVEYING -> VOTING       nothing contradicts the disk, and enough peers or workers could have
  * SURVEYING -> VOTING       a majority of intact peers has no later log, or all logs are empty
- * SURVEYING -> VOTING       a coordinator offers a recovered catalog, which supersedes every disk
+ * SURVEYING -> VOTING       a coordinator offers a majority a recovered catalog, which supersedes every disk
  * SURVEYING -> CATCHING_UP  the disk is empty or outdated, and the other voters have a leader and a majority
  * CATCHING_UP -> VOTING     everything that was in the leader's log is committed here
  * </pre>
@@ -157,6 +157,8 @@ final class Admission {
                 .filter(CoordinatorStatus::hasRecovery)
                 .map(CoordinatorStatus::getRecovery)
                 .max(CatalogPositions.ORDER)
+                // A peer that has continued without the recovery does not answer the recovered coordinator.
+                .filter(_ -> Quorum.isMajority(peers.size() + 1, coordinatorCount))
                 .filter(position -> RollbackGuard.toEntry(position).compareTo(witnessedEntry.get()) >= 0);
         if (recovery.isPresent()) {
             history.recordRecovery(recovery.get());

@@ -7,21 +7,22 @@ import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.ConfirmedCommit;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * The attempts to make one commit outlast the rollback of any one disk, which a bare majority does not. Either one more
- * coordinator than a majority has applied it, or enough {@link WorkerWitnesses} have saved its position.
+ * coordinator than a majority has applied it, or enough {@link WorkerWitnesses} have saved its position. In the second
+ * case a majority must still have it afterwards, since a disk that was rolled back earlier may have surveyed the workers too soon.
  */
 final class CommitConfirmation {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
@@ -35,9 +36,15 @@ final class CommitConfirmation {
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
     private final Map<Integer, Future<?>> peerCalls = new HashMap<>();
     private final Map<Integer, Future<?>> workerCalls = new HashMap<>();
-    private final Set<Integer> confirmingPeerIds = ConcurrentHashMap.newKeySet();
-    private final Set<Integer> confirmingWorkerIds = ConcurrentHashMap.newKeySet();
-    private long maxWorkerCount;
+    private final Set<Integer> confirmingPeerIds = new HashSet<>();
+    /** The peers that had the commit after the workers had saved it. */
+    private final Set<Integer> reconfirmingPeerIds = new HashSet<>();
+
+    private final Set<Integer> confirmingWorkerIds = new HashSet<>();
+    private final Set<Integer> finishedWorkerIds = new HashSet<>();
+    private final DiskHistoryStore history;
+    private boolean isWitnessed;
+    private int maxWorkerCount;
 
     /**
      * @param localState already includes the commit
@@ -46,6 +53,7 @@ final class CommitConfirmation {
     CommitConfirmation(
             PeerClient peers,
             WorkerWitnesses witnesses,
+            DiskHistoryStore history,
             Supplier<CatalogState> localState,
             AtomicBoolean arePeersLate) {
         this.peers = peers;
@@ -54,9 +62,7 @@ final class CommitConfirmation {
         this.arePeersLate = arePeersLate;
         state = localState.get();
         position = state.getLineage().position();
-        if (peers.listPeerIds().isEmpty() || state.getWorkers().isEmpty()) {
-            result.complete(true);
-        }
+        this.history = history;
     }
 
     /** The other records are acknowledged to no client. Their work is repeated if they are lost. */
@@ -72,74 +78,101 @@ final class CommitConfirmation {
     }
 
     /** The first call asks only the coordinators, unless they were late before. Each later one asks more workers. */
-    void sendIfNeeded() {
+    synchronized void sendIfNeeded() {
         if (!peerCalls.isEmpty()) {
             arePeersLate.set(true);
         }
-        if (arePeersLate.get()) {
+        if (arePeersLate.get() || witnesses.isSingleCoordinator()) {
             sendToWorkers();
+            evaluateWorkers();
         }
-        for (int peerId : peers.listPeerIds()) {
-            if (!confirmingPeerIds.contains(peerId) && isIdle(peerCalls, peerId)) {
-                peerCalls.put(
-                        peerId,
-                        addListener(
-                                peers.createStub(peerId, PEER_TIMEOUT).waitForPosition(position),
-                                _ -> recordPeer(peerId)));
-            }
+        peers.listPeerIds().forEach(this::sendToPeer);
+    }
+
+    private void sendToPeer(int peerId) {
+        boolean isReconfirmation = isWitnessed;
+        if (!result.isDone()
+                && !(isReconfirmation ? reconfirmingPeerIds : confirmingPeerIds).contains(peerId)
+                && isIdle(peerCalls, peerId)) {
+            ListenableFuture<?> call = peers.createStub(peerId, PEER_TIMEOUT).waitForPosition(position);
+            peerCalls.put(peerId, call);
+            call.addListener(() -> recordPeer(peerId, call, isReconfirmation), MoreExecutors.directExecutor());
         }
     }
 
     private void sendToWorkers() {
         List<WorkerEntry> workers = WorkerWitnesses.listWitnesses(state);
-        int requiredCount = WorkerWitnesses.getConfirmationCount(state);
-        if (requiredCount == 0) {
-            result.complete(true);
+        maxWorkerCount = Math.min(workers.size(), 2 * Math.max(maxWorkerCount, witnesses.getConfirmationCount(state)));
+        for (WorkerEntry worker : workers.subList(0, maxWorkerCount)) {
+            if (!isWitnessed && !confirmingWorkerIds.contains(worker.id()) && isIdle(workerCalls, worker.id())) {
+                ListenableFuture<CatalogPosition> call = witnesses.savePosition(worker, position);
+                workerCalls.put(worker.id(), call);
+                call.addListener(() -> recordWorker(worker.id(), call), MoreExecutors.directExecutor());
+            }
         }
-        maxWorkerCount = Math.min(workers.size(), 2 * Math.max(maxWorkerCount, requiredCount));
-        workers.stream()
-                .limit(maxWorkerCount)
-                .filter(worker -> !confirmingWorkerIds.contains(worker.id()) && isIdle(workerCalls, worker.id()))
-                .forEach(worker -> workerCalls.put(
-                        worker.id(),
-                        addListener(
-                                witnesses.savePosition(worker, position),
-                                saved -> recordWorker(worker.id(), saved, requiredCount))));
     }
 
-    private void recordPeer(int peerId) {
-        confirmingPeerIds.add(peerId);
-        if (Quorum.isMajority(confirmingPeerIds.size(), peers.listPeerIds().size() + 1)) {
-            arePeersLate.set(false);
-            result.complete(true);
+    private synchronized void recordPeer(int peerId, Future<?> call, boolean isReconfirmation) {
+        if (call.state() != Future.State.SUCCESS) {
+            return;
         }
+        confirmingPeerIds.add(peerId);
+        if (isReconfirmation) {
+            reconfirmingPeerIds.add(peerId);
+        }
+        int coordinatorCount = peers.listPeerIds().size() + 1;
+        if (Quorum.isMajority(confirmingPeerIds.size(), coordinatorCount)) {
+            arePeersLate.set(false);
+            completeConfirmation();
+        } else if (Quorum.isMajority(reconfirmingPeerIds.size() + 1L, coordinatorCount)) {
+            completeConfirmation();
+        }
+        sendToPeer(peerId);
+    }
+
+    private synchronized void recordWorker(int workerId, Future<CatalogPosition> call) {
+        finishedWorkerIds.add(workerId);
+        if (call.state() == Future.State.SUCCESS && coversCommit(call.resultNow())) {
+            confirmingWorkerIds.add(workerId);
+        }
+        evaluateWorkers();
     }
 
     /** A worker keeps a later position instead, which counts only if it is of this history. */
-    private void recordWorker(int workerId, CatalogPosition saved, int requiredCount) {
-        if (!CatalogPositions.isAfter(position, saved)
+    private boolean coversCommit(CatalogPosition saved) {
+        return !CatalogPositions.isAfter(position, saved)
                 && (saved.getIncarnation() == position.getIncarnation()
-                        || localState.get().getLineage().includesRecord(saved.getIncarnation(), saved.getLogIndex()))) {
-            confirmingWorkerIds.add(workerId);
+                        || localState.get().getLineage().includesRecord(saved.getIncarnation(), saved.getLogIndex()));
+    }
+
+    /** Witnesses could only reveal the loss of a single coordinator's commit, so it does without those that are down. */
+    private void evaluateWorkers() {
+        if (isWitnessed) {
+            return;
         }
-        if (confirmingWorkerIds.size() >= requiredCount) {
-            result.complete(true);
+        isWitnessed = witnesses.isQuorum(state, history.getConfirmedCommit(), confirmingWorkerIds);
+        if (witnesses.isSingleCoordinator()) {
+            if (isWitnessed
+                    || WorkerWitnesses.listWitnesses(state).stream()
+                            .allMatch(worker ->
+                                    finishedWorkerIds.contains(worker.id()) || witnesses.hasTimedOut(worker))) {
+                completeConfirmation();
+            }
+        } else if (isWitnessed) {
+            peers.listPeerIds().forEach(this::sendToPeer);
         }
+    }
+
+    private void completeConfirmation() {
+        history.recordConfirmation(ConfirmedCommit.newBuilder()
+                .setLogIndex(position.getLogIndex())
+                .setLastWorkerId(state.getWorkers().size())
+                .build());
+        result.complete(true);
     }
 
     private static boolean isIdle(Map<Integer, Future<?>> calls, int nodeId) {
         Future<?> call = calls.get(nodeId);
         return call == null || call.isDone();
-    }
-
-    private static <T> Future<T> addListener(ListenableFuture<T> call, Consumer<T> replyListener) {
-        call.addListener(
-                () -> {
-                    if (call.state() == Future.State.SUCCESS) {
-                        replyListener.accept(call.resultNow());
-                    }
-                },
-                MoreExecutors.directExecutor());
-        return call;
     }
 }

@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.ConfirmedCommit;
 import io.arimadb.rpc.proto.DiskHistory;
 import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import java.util.Optional;
  */
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 2, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 3, StoredDiskHistory.parser());
 
     private final Path file;
     private final int coordinatorId;
@@ -97,7 +98,18 @@ final class DiskHistoryStore {
             history.setBootCounts(id, Math.max(history.getBootCounts(id), other.getBootCounts(id)));
             history.setCommitIndexes(id, Math.max(history.getCommitIndexes(id), other.getCommitIndexes(id)));
         }
+        recordConfirmation(other.getConfirmedCommit());
         return hasNewBoot;
+    }
+
+    synchronized ConfirmedCommit getConfirmedCommit() {
+        return history.getConfirmedCommit();
+    }
+
+    synchronized void recordConfirmation(ConfirmedCommit commit) {
+        if (commit.getLogIndex() > history.getConfirmedCommit().getLogIndex()) {
+            history.setConfirmedCommit(commit);
+        }
     }
 
     synchronized void checkClusterId(String clusterId) {

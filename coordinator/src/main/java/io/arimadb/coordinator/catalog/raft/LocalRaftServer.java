@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ final class LocalRaftServer implements AutoCloseable {
     private final Runnable roleListener;
     private final Lock restartLock = new ReentrantLock();
     private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
+    private final LongAccumulator clientCommitIndex = new LongAccumulator(Math::max, 0);
     private volatile RaftServer.@Nullable Division division;
     private boolean isClosed;
 
@@ -86,7 +88,8 @@ final class LocalRaftServer implements AutoCloseable {
                 .setProperties(RaftSettings.createProperties(
                         files.getRaftDirectory(), transport.getElectionTimeout().getMaxTimeout()))
                 .setParameters(transport.createParameters())
-                .setStateMachine(new RaftStateMachine(files, syncer, stateListener, roleListener))
+                .setStateMachine(
+                        new RaftStateMachine(files, syncer, clientCommitIndex::accumulate, stateListener, roleListener))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
@@ -135,6 +138,11 @@ final class LocalRaftServer implements AutoCloseable {
         } finally {
             restartLock.unlock();
         }
+    }
+
+    /** Returns an index after which no applied record is a client's commit. */
+    long getClientCommitIndex() {
+        return clientCommitIndex.get();
     }
 
     /** Returns the latest server, which may have stopped. It does not block. */

@@ -13,6 +13,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
+import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -58,8 +59,14 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private final RaftNode node;
     private final PeerMonitor monitor;
     private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
+    /** Done once enough witnesses have answered that a commit cannot continue a rolled-back catalog. */
+    private final CompletableFuture<Boolean> surveyed = new CompletableFuture<>();
+
     private final AtomicBoolean arePeersLate = new AtomicBoolean();
     private volatile boolean closed;
+    /** Why {@link #surveyed} is not done. */
+    private volatile String witnessShortage = "";
+
     private long joinedRecoveryTerm;
 
     private RaftCatalog(CoordinatorConfig config, Duration timeout) throws IOException {
@@ -117,9 +124,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node.setLiveWorkerCount(supplier);
     }
 
-    /** Describes a stalled disk or a rolled-back catalog on this coordinator. It does not block. */
+    /** Describes a stalled disk on this coordinator, or a catalog that lacks commits. It does not block. */
     public Optional<String> findFault() {
-        return node.findFailure().or(node::findStall);
+        return node.findFailure().or(node::findStall).or(node::findOutdatedRecovery);
     }
 
     /** Asks every coordinator for its status. This needs no majority. */
@@ -147,6 +154,22 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public CatalogState read() {
+        CatalogState state = readUnconfirmed();
+        long requiredIndex = Math.min(
+                node.getServer().getClientCommitIndex(),
+                state.getLineage().position().getLogIndex());
+        if (requiredIndex > node.getConfirmedIndex() && !tryConfirmState(timeout)) {
+            throw isWaitAborted()
+                    ? createWaitFailure()
+                    : new ArimadbException(
+                            ErrorCode.UNAVAILABLE,
+                            "the latest change cannot be read yet: " + describeMissingConfirmation());
+        }
+        return state;
+    }
+
+    @Override
+    public CatalogState readUnconfirmed() {
         waitUntilJoined();
         return readLatestState();
     }
@@ -195,6 +218,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     "the catalog record has %d bytes and the limit is %d; use smaller transactions"
                             .formatted(record.getSerializedSize(), RaftSettings.MAX_RECORD_BYTES));
         }
+        if (CommitConfirmation.isRequired(record)
+                && !record.getCommand().hasDecommissionWorker()
+                && !retryUntilDone(surveyed, () -> {}, timeout)) {
+            throw isWaitAborted() ? createWaitFailure() : new ArimadbException(ErrorCode.UNAVAILABLE, witnessShortage);
+        }
         RecordSender sender = new RecordSender(node, record);
         CompletableFuture<CatalogState> applied = watchState(
                 state -> CatalogStateMachine.findOutcome(state, record).isPresent());
@@ -213,21 +241,30 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private void confirmCommit() {
-        CommitConfirmation confirmation =
-                new CommitConfirmation(peers, node.getWitnesses(), this::getLocalState, arePeersLate);
+        CommitConfirmation confirmation = node.createConfirmation(arePeersLate);
         if (!waitForCommand(confirmation.getResult(), confirmation::sendIfNeeded, confirmation::sendIfNeeded)) {
             throw new ArimadbException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "the change may or may not be committed: "
-                            + (Thread.currentThread().isInterrupted()
-                                            || closed
-                                            || node.findFailure().isPresent()
-                                    ? createWaitFailure().getMessage()
-                                    : "only a bare majority of coordinators has it, and fewer than %d workers saved its position within %d s"
-                                            .formatted(
-                                                    WorkerWitnesses.getConfirmationCount(getLocalState()),
-                                                    timeout.toSeconds())));
+                            + (isWaitAborted() ? createWaitFailure().getMessage() : describeMissingConfirmation()));
         }
+        node.announceConfirmation();
+    }
+
+    private boolean tryConfirmState(Duration confirmationTimeout) {
+        CommitConfirmation confirmation = node.createConfirmation(arePeersLate);
+        return retryUntilDone(confirmation.getResult(), confirmation::sendIfNeeded, confirmationTimeout);
+    }
+
+    private boolean isWaitAborted() {
+        return Thread.currentThread().isInterrupted()
+                || closed
+                || node.findFailure().isPresent();
+    }
+
+    private String describeMissingConfirmation() {
+        return "only a bare majority of coordinators has it, and fewer than %d workers saved its position within %d s, not counting those that have just joined; start the missing coordinators or workers"
+                .formatted(node.getWitnesses().getConfirmationCount(getLocalState()), timeout.toSeconds());
     }
 
     /** An interruption shortens the wait, during which {@code interruptedAttempt} replaces {@code attempt}. */
@@ -281,13 +318,23 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         } else if (!node.getRollbackGuard().getOpenReports().isEmpty()) {
             // The read decides whether the local state only lags, without waiting for a client to ask.
             readLatestState();
+        } else if (!surveyed.isDone()) {
+            surveyWitnesses();
+        } else if (getLocalState().getWorkers().stream()
+                        .mapToLong(WorkerEntry::version)
+                        .max()
+                        .orElse(0)
+                > node.getConfirmedIndex()) {
+            // Until this succeeds, commits depend on the previous set of workers too.
+            var _ = tryConfirmState(WITNESS_CHECK_INTERVAL);
         }
     }
 
     private void completeJoin() {
         if (config.peers().size() == 1) {
-            // Ratis elects a single member without a vote, which a witness could have prevented.
-            var _ = node.getWitnesses().surveyWorkers(readLatestState());
+            surveyWitnesses();
+        } else {
+            surveyed.complete(true);
         }
         boolean isNewCluster = readLatestState().getClusterId().isEmpty();
         startSession();
@@ -307,6 +354,21 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                 getLocalState().getLogIndex());
         joined.complete(true);
         leaderServices.start(() -> node.findFailure().isPresent() ? 0 : node.getLeaderEpoch());
+    }
+
+    /**
+     * Ratis elects a single member without a vote, which a witness could have prevented. Directly after a recovery, the operator has
+     * accepted the loss of whatever unreachable workers have seen.
+     */
+    private void surveyWitnesses() {
+        CatalogState state = readLatestState();
+        Optional<String> shortage = node.getWitnesses()
+                .findShortage(state)
+                .filter(_ -> state.getLineage().position().getTerm()
+                        != state.getLineage().recoveryTerm());
+        // The read throws if an answer has revealed a rollback.
+        readLatestState();
+        shortage.ifPresentOrElse(reason -> witnessShortage = reason, () -> surveyed.complete(true));
     }
 
     @Override

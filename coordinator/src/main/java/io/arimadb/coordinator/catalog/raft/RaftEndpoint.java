@@ -108,9 +108,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void surveyWitnesses(Acknowledgement request, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
-            if (!node.surveyKnownWorkers()) {
-                throw new ArimadbException(ErrorCode.UNAVAILABLE, "too few workers have reported their positions");
-            }
+            node.surveyKnownWorkers().ifPresent(shortage -> {
+                throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
+            });
             return node.getStatus();
         });
     }

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -79,6 +80,7 @@ final class RaftNode implements AutoCloseable {
     private final RpcServer rpcServer;
     private @Nullable Closeable directoryLock;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
+    private volatile boolean isRecoveryOutdated;
     private volatile Supplier<Integer> liveWorkerCount = () -> 0;
     private volatile Optional<String> witnessShortage = Optional.empty();
 
@@ -167,6 +169,31 @@ final class RaftNode implements AutoCloseable {
 
     WorkerWitnesses getWitnesses() {
         return witnesses;
+    }
+
+    /** Starts to confirm the local state. */
+    CommitConfirmation createConfirmation(AtomicBoolean arePeersLate) {
+        return new CommitConfirmation(peers, witnesses, history, localState, arePeersLate);
+    }
+
+    long getConfirmedIndex() {
+        return history.getConfirmedCommit().getLogIndex();
+    }
+
+    /** Lets the peers read a confirmed commit even if this coordinator and the workers fail next. It awaits no reply. */
+    void announceConfirmation() {
+        try {
+            var _ = peers.exchangeStatus(getStatusForRead());
+        } catch (ArimadbException e) {
+            LOGGER.debug("Cannot announce a confirmation: {}", e.getMessage());
+        }
+    }
+
+    /** Describes why the peers refuse this coordinator's recovered catalog. */
+    Optional<String> findOutdatedRecovery() {
+        return isRecoveryOutdated && admission.getStage() == Admission.Stage.SURVEYING
+                ? Optional.of(RecoveryGuard.REFUSAL)
+                : Optional.empty();
     }
 
     DivergenceGuard getDivergenceGuard() {
@@ -325,6 +352,15 @@ final class RaftNode implements AutoCloseable {
     /** A peer's new boot is saved at once, since the disk of its previous boot is outdated from now on. */
     void mergeStatus(CoordinatorStatus peer) throws IOException {
         history.checkClusterId(peer.getHistory().getClusterId());
+        if (peer.hasRecovery()) {
+            RecoveryGuard.checkRecovery(
+                    peer.getRecovery(), history.getPosition(), getDivision().getRaftLog());
+        }
+        if (recovery.filter(own -> peer.getWitnessedPositionsMap().values().stream()
+                        .anyMatch(commit -> RecoveryGuard.outdatesRecovery(commit, own)))
+                .isPresent()) {
+            isRecoveryOutdated = true;
+        }
         rollbackGuard.mergeReports(peer);
         stallGuard.recordPeerStatus(peer);
         divergenceGuard.recordPeerStatus(peer);
@@ -382,40 +418,35 @@ final class RaftNode implements AutoCloseable {
         return divergenceGuard.isOutvoted() ? divergenceGuard.findDivergence() : stallGuard.findWithdrawal();
     }
 
-    /** The local log may list workers that have since moved or left, so a peer with a later log may survey instead. */
+    /** Only the latest log is certain to list workers that have seen any later commit, so the coordinator that has it surveys. */
     private boolean surveyWitnesses(List<CoordinatorStatus> statuses) throws IOException {
-        if (surveyKnownWorkers()) {
-            return true;
+        TermIndex latestEntry = statuses.stream()
+                .map(Admission::getLastEntry)
+                .max(TermIndex::compareTo)
+                .orElse(TermIndex.INITIAL_VALUE);
+        if (latestEntry.compareTo(server.getLastEntry(getDivision())) <= 0) {
+            witnessShortage = surveyKnownWorkers();
+            return witnessShortage.isEmpty();
         }
-        TermIndex lastEntry = server.getLastEntry(getDivision());
         for (CoordinatorStatus peer : statuses) {
-            if (Admission.getLastEntry(peer).compareTo(lastEntry) > 0) {
+            if (Admission.getLastEntry(peer).equals(latestEntry)) {
                 try {
                     mergeStatus(RpcCalls.call(
                             peers.createStub(peer.getCoordinatorId(), WorkerWitnesses.TIMEOUT.multipliedBy(2))
                                     .surveyWitnesses(Acknowledgement.getDefaultInstance())::get));
                     return true;
                 } catch (ArimadbException e) {
-                    LOGGER.debug(
-                            "Coordinator {} cannot survey the workers: {}", peer.getCoordinatorId(), e.getMessage());
+                    witnessShortage = Optional.ofNullable(e.getMessage());
                 }
             }
         }
         return false;
     }
 
-    /** Returns whether enough have answered. The log is not applied before there is a leader, so they come from a preview. */
-    boolean surveyKnownWorkers() throws IOException {
+    /** Describes a shortage of answers. The log is not applied before there is a leader, so the workers come from a preview. */
+    Optional<String> surveyKnownWorkers() throws IOException {
         RaftServer.Division current = getDivision();
-        CatalogState state = LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog());
-        int requiredCount = WorkerWitnesses.getSurveyCount(state);
-        int answerCount = witnesses.surveyWorkers(state);
-        witnessShortage = answerCount >= requiredCount
-                ? Optional.empty()
-                : Optional.of(
-                        "a restart without all coordinators needs answers from %d workers, but has %d; start the missing coordinators or workers, or run 'arimadb recover'"
-                                .formatted(requiredCount, answerCount));
-        return witnessShortage.isEmpty();
+        return witnesses.findShortage(LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()));
     }
 
     private void publishState(CatalogState state) {

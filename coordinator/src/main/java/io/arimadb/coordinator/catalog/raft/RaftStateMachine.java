@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -48,6 +49,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CatalogFiles files;
     private final LogSyncer syncer;
+    private final LongConsumer clientCommitListener;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
     private volatile boolean hasLogFailed;
@@ -67,8 +69,14 @@ final class RaftStateMachine extends BaseStateMachine {
         SNAPSHOT
     }
 
+    /** {@code clientCommitListener} gets the index of each record that may be a client's, before {@code stateListener} its state. */
     RaftStateMachine(
-            CatalogFiles files, LogSyncer syncer, Consumer<CatalogState> stateListener, Runnable roleListener) {
+            CatalogFiles files,
+            LogSyncer syncer,
+            LongConsumer clientCommitListener,
+            Consumer<CatalogState> stateListener,
+            Runnable roleListener) {
+        this.clientCommitListener = clientCommitListener;
         this.files = files;
         this.syncer = syncer;
         this.stateListener = stateListener;
@@ -221,6 +229,9 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     private void applyRecord(CatalogRecord record, long term, long index) {
+        if (record.hasCommand() && CommitConfirmation.isRequired(record)) {
+            clientCommitListener.accept(index);
+        }
         setState(CatalogStateMachine.applyRecord(applied.state, record, term, index), TermIndex.valueOf(term, index));
     }
 
@@ -232,6 +243,7 @@ final class RaftStateMachine extends BaseStateMachine {
             TermIndex lastEntry = SnapshotFiles.getLastEntry(file);
             latestSnapshot =
                     new SingleFileSnapshotInfo(new FileInfo(file, SnapshotFiles.repairDigest(file)), lastEntry);
+            clientCommitListener.accept(lastEntry.getIndex());
             setState(CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(file)), lastEntry);
         }
     }

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WitnessReports;
@@ -9,8 +10,14 @@ import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.ConfirmedCommit;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 
 /**
  * The workers as witnesses of commits that too few coordinators hold. Every set of workers that may confirm a commit shares
@@ -21,6 +28,7 @@ final class WorkerWitnesses {
 
     private final PeerClient peers;
     private final WitnessReports reports;
+    private final Set<Integer> timedOutIds = ConcurrentHashMap.newKeySet();
 
     WorkerWitnesses(PeerClient peers, WitnessReports reports) {
         this.peers = peers;
@@ -34,24 +42,89 @@ final class WorkerWitnesses {
     }
 
     /** Returns how many workers must save a commit's position. It is no more than a write of rows needs. */
-    static int getConfirmationCount(CatalogState state) {
-        return Math.min(
-                state.getReplicationFactor(), Math.ceilDiv(listWitnesses(state).size(), 2));
+    int getConfirmationCount(CatalogState state) {
+        return getConfirmationCount(state, listWitnesses(state).size());
     }
 
-    /** Returns how many workers must answer a survey. */
-    static int getSurveyCount(CatalogState state) {
-        int witnessCount = listWitnesses(state).size();
-        return Math.min(witnessCount, witnessCount - getConfirmationCount(state) + 1);
+    /**
+     * Returns whether {@code savedIds} intersect every survey that starts from a log between {@code previous} and {@code state}. Such a
+     * log may lack the latest workers, or still have those that were removed.
+     */
+    boolean isQuorum(CatalogState state, ConfirmedCommit previous, Set<Integer> savedIds) {
+        // No survey of a log without workers is complete.
+        int lastKnownId = previous.getLastWorkerId() == 0 ? Integer.MAX_VALUE : previous.getLastWorkerId();
+        int witnessCount = 0;
+        int removedCount = 0;
+        int savedCount = 0;
+        for (WorkerEntry worker : state.getWorkers()) {
+            if (worker.state() != WorkerState.REMOVED) {
+                witnessCount++;
+                savedCount += savedIds.contains(worker.id()) ? 1 : 0;
+            } else if (worker.version() > previous.getLogIndex()) {
+                removedCount++;
+            }
+            if (worker.id() >= Math.min(lastKnownId, state.getWorkers().size())
+                    && savedCount < Math.min(witnessCount, getConfirmationCount(state, witnessCount + removedCount))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Describes why a survey of the workers in {@code state} may have missed an acknowledged commit. */
+    Optional<String> findShortage(CatalogState state) {
+        // Decommissioning is how the operator of a single coordinator gives up on a worker.
+        List<WorkerEntry> workers = listWitnesses(state).stream()
+                .filter(worker -> worker.state() == WorkerState.ACTIVE || !isSingleCoordinator())
+                .toList();
+        int answerCount = surveyWorkers(workers);
+        int requiredCount = getSurveyCount(state, workers.size());
+        String format = isSingleCoordinator()
+                ? "a single coordinator needs answers from %d workers to rule out an old disk, but has %d; start or decommission the missing workers"
+                : "a restart without all coordinators needs answers from %d workers, but has %d; start the missing coordinators or workers, or run 'arimadb recover'";
+        return answerCount >= requiredCount
+                ? Optional.empty()
+                : Optional.of(format.formatted(requiredCount, answerCount));
+    }
+
+    boolean isSingleCoordinator() {
+        return peers.listPeerIds().isEmpty();
     }
 
     ListenableFuture<CatalogPosition> savePosition(WorkerEntry worker, CatalogPosition position) {
-        return peers.createWitnessStub(worker, TIMEOUT).savePosition(position);
+        ListenableFuture<CatalogPosition> call =
+                peers.createWitnessStub(worker, TIMEOUT).savePosition(position);
+        call.addListener(
+                () -> {
+                    if (call.state() == Future.State.FAILED
+                            && Status.fromThrowable(call.exceptionNow()).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                        timedOutIds.add(worker.id());
+                    } else if (call.state() == Future.State.SUCCESS) {
+                        timedOutIds.remove(worker.id());
+                    }
+                },
+                MoreExecutors.directExecutor());
+        return call;
     }
 
-    /** Reports the position of each worker in {@code state} that answers, and returns how many have answered or called. A worker at a new address cannot register before there is a leader. */
-    int surveyWorkers(CatalogState state) {
-        List<WorkerEntry> workers = listWitnesses(state);
+    /** Returns whether a {@link #savePosition} has timed out, and none has succeeded since. */
+    boolean hasTimedOut(WorkerEntry worker) {
+        return timedOutIds.contains(worker.id());
+    }
+
+    private int getConfirmationCount(CatalogState state, int witnessCount) {
+        return Math.min(
+                state.getReplicationFactor(), isSingleCoordinator() ? witnessCount : Math.ceilDiv(witnessCount, 2));
+    }
+
+    /** Without workers, only a missing coordinator can answer, if there is one. */
+    private int getSurveyCount(CatalogState state, int witnessCount) {
+        int count = witnessCount - getConfirmationCount(state, witnessCount) + 1;
+        return isSingleCoordinator() ? Math.min(count, witnessCount) : count;
+    }
+
+    /** Reports the position of each worker that answers, and returns how many have answered or called. A worker at a new address cannot register before there is a leader. */
+    private int surveyWorkers(List<WorkerEntry> workers) {
         var positions = Blocking.await(Futures.successfulAsList(workers.stream()
                 .map(worker ->
                         peers.createWitnessStub(worker, TIMEOUT).getPosition(Acknowledgement.getDefaultInstance()))

@@ -18,16 +18,24 @@ abstract class RaftCatalogTestBase {
     Path directory;
 
     CatalogCluster cluster;
+    final FakeWitness worker = new FakeWitness();
 
     @AfterEach
     void stopCluster() throws IOException {
         if (cluster != null) {
             cluster.close();
         }
+        worker.close();
     }
 
+    /** Its worker admits a restarted coordinator while another is down, but reveals no rollback. */
     void startCluster(int coordinatorCount) throws IOException {
         cluster = new CatalogCluster(directory, coordinatorCount);
+        worker.losesPositions = true;
+        worker.registerWorker(cluster.getCatalog(0), "new", "disk");
+        for (int id = 0; id < coordinatorCount; id++) {
+            assertThat(cluster.getCatalog(id).read().getWorkers()).hasSize(1);
+        }
     }
 
     void createUser(int coordinatorId, String name) {

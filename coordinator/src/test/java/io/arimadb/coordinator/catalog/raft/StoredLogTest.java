@@ -77,7 +77,7 @@ class StoredLogTest {
 
     @Test
     void failureToListOrOpenAFileIsNotTakenForItsAbsence() throws IOException {
-        RaftStateMachine machine = new RaftStateMachine(files, new LogSyncer(files, -1), _ -> {}, () -> {});
+        RaftStateMachine machine = new RaftStateMachine(files, new LogSyncer(files, -1), _ -> {}, _ -> {}, () -> {});
         Files.delete(files.getSnapshotDirectory());
         Files.writeString(files.getSnapshotDirectory(), "not a directory");
 

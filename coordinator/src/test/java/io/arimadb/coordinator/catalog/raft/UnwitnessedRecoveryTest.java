@@ -1,19 +1,15 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery that has reached no worker is known only to the recovered coordinator. */
 class UnwitnessedRecoveryTest extends RaftCatalogTestBase {
     @Test
-    @ExpectedToFail(value = "journal/bug-recover-start-order.md", withExceptions = AssertionError.class)
-    void otherCoordinatorsWaitForTheRecoveredOne() throws IOException {
+    void recoveryDoesNotOverwriteCommitsThatFollowedIt() throws IOException {
         startCluster(3);
         createUser(0, "kept");
         assertUserExists("kept", 0, 1, 2);
@@ -24,9 +20,17 @@ class UnwitnessedRecoveryTest extends RaftCatalogTestBase {
         }
 
         cluster.startNodes(0, 1);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0, 1);
 
-        assertThatThrownBy(() -> await().atMost(CatalogCluster.TIMEOUT)
-                        .until(() -> cluster.findLeader().isPresent()))
-                .isInstanceOf(ConditionTimeoutException.class);
+        cluster.startNodes(2, 0, 1);
+
+        assertUserExists("acknowledged", 0, 1);
+        createUser(1, "later");
+        assertThat(cluster.getCatalog(2).findFault()).get().asString().contains("after this recovery");
+        cluster.stopNodes(2);
+        cluster.eraseDisk(2);
+        cluster.startNodes(2);
+        assertUserExists("acknowledged", 0, 1, 2);
     }
 }

@@ -4,40 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.CatalogPositions;
-import io.arimadb.rpc.NodeAddress;
-import io.arimadb.rpc.RpcCalls;
-import io.arimadb.rpc.RpcServer;
-import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
-import io.arimadb.rpc.proto.WitnessServiceGrpc;
-import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that only a bare majority holds, in a cluster with one worker that sends no heartbeats. */
 class WitnessedCommitTest extends RaftCatalogTestBase {
-    private final AtomicInteger refusalCount = new AtomicInteger();
-    private final RpcServer worker =
-            RpcServer.start("127.0.0.1", 0, null, List.of(new Witness(() -> this.isWorkerDown)));
-    private volatile CatalogPosition savedPosition = CatalogPosition.getDefaultInstance();
-    private volatile boolean isWorkerDown;
-
-    @AfterEach
-    void stopWorker() {
-        worker.close();
-    }
-
     @Test
     void oldDiskBesideALaggingPeerLosesNoCommit() throws IOException {
         startClusterWithWorker(3);
@@ -45,10 +30,8 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         Map<Path, byte[]> oldDisk = cluster.copyDisk(1);
         cluster.startNodes(1);
         createUser(0, "acknowledged");
-        cluster.stopNodes(0, 1);
-        cluster.restoreDisk(1, oldDisk);
 
-        cluster.startNodes(1, 2);
+        restartWithOldDisk(oldDisk);
 
         await().atMost(CatalogCluster.TIMEOUT)
                 .until(() -> cluster.getCatalog(1).getStatus().getVoter()
@@ -62,19 +45,15 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     @Test
     void commitNeedsAllCoordinatorsOrTheWorker() throws IOException {
         startClusterWithWorker(3);
-        isWorkerDown = true;
+        worker.isDown = true;
         createUser(0, "on-all-coordinators");
         cluster.stopNodes(2);
-        int previousCount = refusalCount.get();
 
-        var commit = startCall(() -> {
-            createUser(0, "on-a-majority");
-            return true;
-        });
+        var commit = startCommit("on-a-majority");
 
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> refusalCount.get() > previousCount + 3);
+        worker.waitForRefusals();
         assertThat(commit).isNotDone();
-        isWorkerDown = false;
+        worker.isDown = false;
         assertThat(commit.join()).isTrue();
     }
 
@@ -83,14 +62,15 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         startClusterWithWorker(3);
         createUser(0, "acknowledged");
         cluster.stopNodes(0, 1, 2);
-        isWorkerDown = true;
+        worker.isDown = true;
         cluster.startNodes(0, 1);
-        int previousCount = refusalCount.get();
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> refusalCount.get() > previousCount + 3);
+        worker.waitForRefusals();
         assertThat(cluster.getCatalog(0).getStatus().getVoter()).isFalse();
 
         for (int id : List.of(0, 1)) {
-            cluster.getCatalog(id).getWitnessReports().reportWorkerPosition("new-host:7000", "disk", savedPosition);
+            cluster.getCatalog(id)
+                    .getWitnessReports()
+                    .reportWorkerPosition("new-host:7000", "disk", worker.savedPosition);
         }
 
         assertUserExists("acknowledged", 0, 1);
@@ -100,11 +80,9 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     void laggingCoordinatorIsAdmittedAlthoughItsOnlyWorkerHasMoved() throws IOException {
         startClusterWithWorker(3);
         cluster.stopNodes(2);
-        isWorkerDown = true;
-        try (RpcServer moved = RpcServer.start("127.0.0.1", 0, null, List.of(new Witness(() -> false)))) {
-            cluster.getCatalog(0)
-                    .execute(CatalogCommands.replaceDiskId(
-                            new NodeAddress("127.0.0.1", moved.getPort()), "disk", "moved"));
+        worker.isDown = true;
+        try (FakeWitness moved = new FakeWitness()) {
+            moved.registerWorker(cluster.getCatalog(0), "disk", "moved");
             createUser(0, "acknowledged");
             cluster.stopNodes(0);
 
@@ -121,7 +99,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         Map<Path, byte[]> oldDisk = cluster.copyDisk(0);
         cluster.startNodes(0);
         createUser(0, "acknowledged");
-        savedPosition = cluster.getCatalog(0).read().getLineage().position();
+        worker.savedPosition = cluster.getCatalog(0).read().getLineage().position();
         cluster.stopNodes(0);
         cluster.restoreDisk(0, oldDisk);
 
@@ -131,65 +109,196 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
     void oldDiskLosesNoCommitInAClusterWithoutWorkers() throws IOException {
-        startCluster(3);
-        cluster.stopNodes(1, 2);
-        Map<Path, byte[]> oldDisk = cluster.copyDisk(1);
-        cluster.startNodes(1);
+        cluster = new CatalogCluster(directory, 3);
+        cluster.stopNodes(2);
+        createUser(0, "kept");
+        Map<Path, byte[]> oldDisk = await().ignoreExceptions().until(() -> cluster.copyDisk(1), _ -> true);
         createUser(0, "acknowledged");
-        cluster.stopNodes(0, 1);
-        cluster.restoreDisk(1, oldDisk);
 
-        cluster.startNodes(1, 2);
+        restartWithOldDisk(oldDisk);
 
-        assertUserExists("acknowledged", 1);
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.findLeader().isPresent()
+                        || cluster.getCatalog(2).getNode().findWitnessShortage().isPresent());
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.startNodes(0);
+        assertUserExists("acknowledged", 0, 1, 2);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
+    void newWorkerConfirmsCommitsOnlyAfterAnEarlierOneHasSeenItsRegistration() throws IOException {
+        startClusterWithWorker(3);
+        createUser(0, "kept");
+        cluster.stopNodes(2);
+        worker.isDown = true;
+        try (FakeWitness added = new FakeWitness()) {
+            added.registerWorker(cluster.getCatalog(0), "new", "added");
+
+            var commit = startCommit("pending");
+
+            await().atMost(CatalogCluster.TIMEOUT).until(() -> commit.isDone() || worker.refusalCount.get() > 40);
+            assertThat(commit).isNotDone();
+            worker.isDown = false;
+            assertThat(commit.join()).isTrue();
+            worker.isDown = true;
+            createUser(0, "confirmed-by-the-new-worker");
+        }
+    }
+
+    @Test
+    void restartedCoordinatorWaitsForTheWorkersOfALaterLog() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(2);
+        try (FakeWitness added = new FakeWitness()) {
+            added.registerWorker(cluster.getCatalog(0), "new", "added");
+            createUser(0, "kept");
+            cluster.stopNodes(1);
+            added.isDown = true;
+
+            cluster.startNodes(2);
+
+            await().atMost(CatalogCluster.TIMEOUT)
+                    .until(() -> cluster.getCatalog(2).getStatus().getVoter() || added.refusalCount.get() > 3);
+            assertThat(cluster.getCatalog(2).getStatus().getVoter()).isFalse();
+            added.isDown = false;
+            assertUserExists("kept", 2);
+        }
+    }
+
+    @Test
+    void commitIsNotReadableBeforeItIsConfirmed() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(2);
+        worker.isDown = true;
+        var commit = startCommit("pending");
+        waitUntilApplied(1, "pending");
+
+        var read = startCall(cluster.getCatalog(1)::read);
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> worker.refusalCount.get() > 40);
+        assertThat(read).isNotDone();
+        worker.isDown = false;
+        assertThat(read.join().findUser("pending")).isPresent();
+        assertThat(commit.join()).isTrue();
+        worker.isDown = true;
+        assertUserExists("pending", 0, 1);
+    }
+
+    /** The peer may have returned with an old disk and surveyed the worker before that saved the position. */
+    @Test
+    void lateSaveConfirmsNoCommitThatThePeerMayHaveLost() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(2);
+        worker.isDown = true;
+        var commit = startCommit("pending");
+        CatalogPosition position = waitUntilApplied(0, "pending");
+        cluster.stopNodes(1);
+
+        worker.isDown = false;
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> !CatalogPositions.isAfter(position, worker.savedPosition));
+        assertThatThrownBy(() -> commit.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        cluster.startNodes(1);
+        assertThat(commit.join()).isTrue();
+    }
+
+    @Test
     void singleCoordinatorHasEachCommitWitnessed() throws IOException {
         startClusterWithWorker(1);
 
         createUser(0, "acknowledged");
 
-        assertThat(savedPosition)
+        assertThat(worker.savedPosition)
                 .isEqualTo(cluster.getCatalog(0).read().getLineage().position());
+    }
+
+    @Test
+    void singleCoordinatorCommitsNothingBeforeItsWorkerHasAnswered() throws IOException {
+        rollBackSingleCoordinatorAndStopWorker();
+
+        var commit = startCommit("diverged");
+
+        worker.waitForRefusals();
+        assertThat(commit).isNotDone();
+        worker.isDown = false;
+        assertThatThrownBy(commit::join).hasMessageContaining("rolled back");
+        assertThat(cluster.getCatalog(0).getLocalState().findUser("diverged")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
+    void singleCoordinatorAnswersNoReadFromAnOldDisk() throws IOException {
+        rollBackSingleCoordinatorAndStopWorker();
+
+        assertThatThrownBy(cluster.getCatalog(0)::read).isInstanceOf(ArimadbException.class);
+    }
+
+    @Test
+    void singleCoordinatorCommitsAgainOnceItsLostWorkerIsDecommissioned() throws IOException {
+        startClusterWithWorker(1);
+        worker.isDown = true;
+        createUser(0, "without-workers");
+        try (FakeWitness second = new FakeWitness();
+                FakeWitness third = new FakeWitness()) {
+            second.registerWorker(cluster.getCatalog(0), "new", "second");
+            third.registerWorker(cluster.getCatalog(0), "new", "third");
+            second.isDown = true;
+            third.isDown = true;
+            cluster.stopNodes(0);
+            cluster.startNodes(0);
+            RaftCatalog catalog = cluster.getCatalog(0);
+            try (Closer replacements = Closer.create()) {
+                for (int index = 0; index < 3; index++) {
+                    FakeWitness replacement = new FakeWitness();
+                    replacements.register(replacement::close);
+                    replacement.registerWorker(catalog, "new", "replacement" + index);
+                }
+
+                catalog.execute(
+                        CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, 1, List.of(1, 2, 3)));
+
+                createUser(0, "acknowledged");
+                assertUserExists("without-workers", 0);
+            }
+        }
+    }
+
+    private void rollBackSingleCoordinatorAndStopWorker() throws IOException {
+        startClusterWithWorker(1);
+        cluster.stopNodes(0);
+        Map<Path, byte[]> oldDisk = cluster.copyDisk(0);
+        cluster.startNodes(0);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0);
+        cluster.restoreDisk(0, oldDisk);
+        worker.isDown = true;
+        cluster.startNodes(0);
     }
 
     private void startClusterWithWorker(int coordinatorCount) throws IOException {
         startCluster(coordinatorCount);
-        cluster.getCatalog(0)
-                .execute(CatalogCommands.replaceDiskId(new NodeAddress("127.0.0.1", worker.getPort()), "new", "disk"));
-        for (int id = 0; id < coordinatorCount; id++) {
-            assertThat(cluster.getCatalog(id).read().getWorkers()).hasSize(1);
-        }
+        worker.losesPositions = false;
     }
 
-    private final class Witness extends WitnessServiceGrpc.WitnessServiceImplBase {
-        private final BooleanSupplier isDown;
+    private CompletableFuture<Boolean> startCommit(String userName) {
+        return startCall(() -> {
+            createUser(0, userName);
+            return true;
+        });
+    }
 
-        Witness(BooleanSupplier isDown) {
-            this.isDown = isDown;
-        }
+    @CanIgnoreReturnValue
+    private CatalogPosition waitUntilApplied(int coordinatorId, String userName) {
+        return cluster.getCatalog(coordinatorId)
+                .waitUntil(state -> state.findUser(userName).isPresent(), CatalogCluster.TIMEOUT)
+                .getLineage()
+                .position();
+    }
 
-        @Override
-        public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
-            savePosition(CatalogPosition.getDefaultInstance(), observer);
-        }
-
-        @Override
-        public synchronized void savePosition(CatalogPosition position, StreamObserver<CatalogPosition> observer) {
-            RpcCalls.respond(observer, () -> {
-                if (isDown.getAsBoolean()) {
-                    refusalCount.incrementAndGet();
-                    throw new ArimadbException(ErrorCode.UNAVAILABLE, "the worker is down");
-                }
-                if (CatalogPositions.isAfter(position, savedPosition)) {
-                    savedPosition = position;
-                }
-                return savedPosition;
-            });
-        }
+    private void restartWithOldDisk(Map<Path, byte[]> oldDisk) throws IOException {
+        cluster.stopNodes(0, 1);
+        cluster.restoreDisk(1, oldDisk);
+        cluster.startNodes(1, 2);
     }
 }
